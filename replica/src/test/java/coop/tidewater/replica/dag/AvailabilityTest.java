@@ -95,9 +95,10 @@ class AvailabilityTest {
     void alsoIfASecondLiarHasBuiltOnIt() {
         List<Event> side = chain(LIAR, FITTING + 1);
         side.forEach(node.buffer::recover);
-        node.buffer.recover(event(5, side.getLast()));
+        Event cover = event(5, side.get(FITTING - 1));
+        node.buffer.recover(cover);
 
-        hasRoomForAPeersTipAfter(side);
+        hasRoomForAPeersTipAfter(List.of(cover));
     }
 
     private void hasRoomForAPeersTipAfter(List<Event> side) {
@@ -120,7 +121,11 @@ class AvailabilityTest {
         EventRef tip = busy.getLast().ref();
 
         assertThat(node.availability.cutBack(tip)).isEqualTo(busy.getFirst().ref());
-        node.buffer.recover(event(2, busy.get(1)));
+        node.buffer.recover(event(2, busy.get(2)));
+        assertThat(node.availability.cutBack(tip))
+                .as("two nodes could lead each other on")
+                .isEqualTo(busy.getFirst().ref());
+        node.buffer.recover(event(3, busy.get(1)));
         assertThat(node.availability.cutBack(tip)).isEqualTo(busy.get(2).ref());
         node.host.pass(Tuning.STUCK_MILLIS + 1);
         assertThat(node.availability.cutBack(tip)).as("in a stuck round").isEqualTo(tip);
