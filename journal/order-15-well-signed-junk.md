@@ -7,17 +7,19 @@ On real nodes that were nearly idle it was 0.7 to 1.4 s, for 0.13. No answer was
 
 **The cause.** Items that proved well signed earned their creator more checks ([order-14](order-14-a-busy-node-is-taken-for-costly.md)), whether or not they were of any use.
 
-**The fix.** The ledger tells the replica how many of each event's items took a position, and repeats are counted as they come. A creator most of whose items were wasted, over the last second or the last ten, and beyond what an honest one has, earns nothing:
+**The fix.** The ledger tells the replica how many of each event's items took a position, and repeats are counted as they come. A creator over a third of whose items were wasted, over the last second or the last ten, and beyond what an honest one has, earns nothing:
 it is held to a ration of checks, like a forger. No more can be so than can be lying, and it is not held against anybody in a late round, since liars can hand an honest node junk to carry.
 
 | Tried | Median wait |
 |---|---|
 | The ledger's count alone, over ten seconds | 3.1 s. It came after 160,000 items, and by then every node had cut its window for a long time |
 | That, and a limit of unchecked items that positions must earn | 2.2 s, but honest nodes were found costly after a start. Not kept |
-| The count over one second too, and the repeats | 1.3 s, and 1.5 s if no two items are alike |
+| The count over one second too, and the repeats | 1.3 s with 7,000 items to an event, as above, but 1.8 to 2.3 s under three seeds with the test's 9,600 |
+| Half the ration, and a third of the items where it was half. Kept | 1.9, 1.5 and 1.7 s under those seeds. With empty events it is 0.8, 1.2 and 0.8 |
+| A ration of 512 a second, and repeats counted against no credit | 1.7, 1.5 and 1.2 s. Not kept, since a busy honest node would too easily be caught |
 
 **Tests.** `JunkAtThePeakTest.receiptsGoOnMeanwhile` was the expected failure, and passes. `alsoIfNoTwoAreAlike` had 7.3 s before the fix; it runs with `-Dhoards=all`. `WastedItemsTest`, and `LedgerRulesTest.aRoundTellsHowMany...`.
 
-**What is left.** A ration of 4,096 items a second among four, and as much junk as a liar carries useful items, and as honest nodes waste. Junk that is handed to honest nodes to carry is limited only by their room for forwarded actions.
+**What is left.** The first events of a flood, which make the nodes cut their windows. Then a ration of 2,048 items a second among four, half as much junk as a liar carries useful items, and as much as honest nodes waste. Junk that is handed to honest nodes to carry is limited only by their room for forwarded actions.
 
 **Cost.** One look-up for each item. An honest node that was handed much junk is passed over while its items wait for checks, and forwards meanwhile. The scenarios keep their limits.

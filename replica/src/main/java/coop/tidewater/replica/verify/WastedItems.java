@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * Each creator's items that lately took no position. They may be well signed, and so convict nobody, and no quota counts them. A
- * creator is <em>wasteful</em> while they are most of its items, beyond what an honest one has. So clients that send their actions
+ * creator is <em>wasteful</em> while they are over a third of its items, beyond what an honest one has. So clients that send their actions
  * to every node make nobody wasteful, and never more are than can be lying.
  */
 final class WastedItems {
@@ -56,7 +56,7 @@ final class WastedItems {
     }
 
     boolean isWasteful(int creator) {
-        return wastedBy(creator) > 2.0 * WASTED_ITEMS / placed.length + usual + placed[creator];
+        return wastedBy(creator) > 2.0 * WASTED_ITEMS / placed.length + usual + placed[creator] / 2;
     }
 
     private double wastedBy(int creator) {

@@ -10,11 +10,11 @@ class WastedItemsTest {
     private final WastedItems items = new WastedItems(new TestNode(4).roster, 1_000);
 
     @Test
-    void aCreatorIsWastefulWhileMostOfItsItemsTakeNoPosition() {
+    void aCreatorIsWastefulWhileManyOfItsItemsTakeNoPosition() {
         items.applied(3, 50_000, 10_000);
 
         assertThat(wastefulAt(0)).containsExactly(3);
-        assertThat(wastefulAt(2_000)).isEmpty();
+        assertThat(wastefulAt(3_000)).isEmpty();
     }
 
     @Test
@@ -26,8 +26,8 @@ class WastedItemsTest {
 
     @Test
     void aBusyOneIsNot() {
-        items.admitted(3, 40_000);
-        items.applied(3, 100_000, 60_000);
+        items.admitted(3, 30_000);
+        items.applied(3, 100_000, 70_000);
 
         assertThat(wastefulAt(0)).isEmpty();
     }
