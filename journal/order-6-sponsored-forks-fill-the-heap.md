@@ -25,7 +25,7 @@ Each of the four failed with its change taken out. The bytes are computed, not m
 
 **Cost.** Among 300 a node builds on 27 unconfirmed events of one creator, where it was 55, and on up to 166 KB of its payload, which is 3 s of its link. Beyond that it needs a poll, so an election that stays open for some ten rounds slows them to over 0.4 s.
 The argument now assumes that a node's own unconfirmed chain is under 1,800 events. A new kind of note in the log. Up to 31 seats the pledges are as they were.
-At 100 simulated nodes, with a third of the peak for 6 s, no tip was passed over in `slow-third`, `hot-node`, `return`, `stall` or `liars`, and `FewLiarsManyHoardsTest` passes. It was not run at 300.
+At 100 simulated nodes, with a third of the peak for 6 s, no tip was passed over in `slow-third`, `hot-node`, `return`, `stall` or `liars`. No whole network was run at 300.
 
 **Why no more.** Until others answer, a node cannot tell a liar's event from an honest one. So each of 201 honest nodes can be made to build on a few of each of 99 liars', and all must take all of those.
 
