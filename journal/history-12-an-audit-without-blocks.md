@@ -10,4 +10,6 @@ Found by a tester, beside history-6.
 
 **Test.** `AuditTest.aLostBlockIsFoundUnlessItIsReleased`, which was seen to fail before. `anHonestHistoryPasses...` had an audit pass without an unreleased block; it now marks that block as skipped.
 
+The first fix took any vote after the checkpoint for a release. A tester showed that with a further case in `AuditTest`, which now passes.
+
 **Cost.** None.

@@ -73,6 +73,20 @@ class AuditTest {
     }
 
     @Test
+    void aVoteOnSomethingElseReleasesNothing() {
+        store.write(List.of(Run.of(Table.BLOCK_BODIES, 3, new byte[0])));
+        certify(List.of());
+        var other = new Change.RequireArchives(4);
+        certify(List.of(
+                town.action(town.operator(0), new Operation.Propose(other)),
+                town.action(town.operator(1), new Operation.Approve(0, other)),
+                town.action(town.operator(2), new Operation.Approve(0, other)),
+                town.action(town.operator(0), new Operation.Enact(0, other))));
+        assertThat(ledger.governance().archives().released().height()).isZero();
+        assertThatThrownBy(this::audit).hasMessageContaining("lost block 3,");
+    }
+
+    @Test
     void aChangedOutcomeIsNamedByItsPosition() {
         var entries =
                 new ArrayList<>(BlockBody.of(ledger.blocks(5, 1).getFirst()).entries());
