@@ -8,6 +8,6 @@ Found by a review.
 
 **Fix.** `Encryption` closes a connection whose handshake takes more than 32 records. An honest one takes about five.
 
-**Test.** `SplitHelloTest`.
+**Test.** `StrangersHellosTest`.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 package coop.tidewater.node.net;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.FreePorts;
@@ -20,15 +21,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A caller without a key sends the second half of a TLS hello in records of one byte. The engine copies all that it has for each. */
+/** What a caller without a key can do with a TLS hello. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class SplitHelloTest implements Mesh.Listener {
+class StrangersHellosTest implements Mesh.Listener {
     private static final int HALF = 16 << 10;
 
     private final NodeKeys own = NodeKeys.generate();
@@ -71,6 +76,30 @@ class SplitHelloTest implements Mesh.Listener {
         mesh.close();
     }
 
+    @Test
+    void aCallThatEndsLeavesNoWorkBehind() throws Exception {
+        var untilClosed = new CountDownLatch(1);
+        var begun = new CountDownLatch(1);
+        mesh.handshakes.submit(() -> {
+            begun.countDown();
+            return untilClosed.await(1, HOURS);
+        });
+        begun.await();
+        SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+        engine.setUseClientMode(true);
+        ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+        engine.wrap(ByteBuffer.allocate(0), hello);
+
+        try (var stranger = new Socket(Proxy.NO_PROXY)) {
+            stranger.connect(address.resolve());
+            stranger.getOutputStream().write(hello.array(), 0, hello.position());
+            MeshTest.await(() -> !mesh.handshakes.getQueue().isEmpty());
+        }
+
+        MeshTest.await(() -> mesh.handshakes.getQueue().isEmpty());
+    }
+
+    /** It sends the second half in records of one byte. The engine copies all that it has for each. */
     @ParameterizedTest
     @ValueSource(ints = {HALF, 1})
     void aStrangersCallCostsTheThreadOfAllLinksLittle(int recordBytes) throws IOException {
