@@ -17,4 +17,4 @@ that lag as any other, so the queue stays in the backlogs, where it is fair. A l
 `SharePacerTest` has the bounds. [Journal 492](492-the-loads-a-third-time.md) has the runs on real nodes.
 
 **Cost.** Where the ledger's thread is the limit, up to two fifths of the goodput while a node catches up. In that test the p99 is 23 s, and was 14. One liar that pretends to replay, or one node that is too slow ever to catch up,
-can have that cost paid for as long as such an overload lasts. A node with less than three fifths of the others' speed still stays behind until the load falls.
+could have that cost paid for ever, until [load-17](load-17-a-liar-that-replays-for-ever.md) rationed it. A node with less than three fifths of the others' speed still stays behind until the load falls.

@@ -14,6 +14,7 @@ Found by the project's own run of `overload.json`, alone on a machine.
 `RepeatLog` uses all of its memory, and not the power of two below; that has no test.
 
 **Tests.** `HubsTest.theRepeatsOfAProxyForManyCoopsGiveWayToItsFirstCopies`; `OverloadStarvationTest.noRepeatIsOverdueWhileItsSendersOlderFirstCopiesWaitHere` and `andOneThatIsOverdueDoesNotWaitAgainBehindYoungerOnes`. Each was seen to fail first.
-[Journal 492](492-the-loads-a-third-time.md) has the reruns.
+[Journal 492](492-the-loads-a-third-time.md) has the smaller reruns. At full size, alone on a machine and in turn, `9cbb164e` gave up 111,263, 171,009 and 210,867 actions, and the same code with this mend and those of load-13 and load-14 none, three times.
 
-**Cost.** Somebody behind the same address, who keeps actions standing at the door, puts off the moment at which a member's repeat is overdue. A library's member does not depend on that, since it sends another first copy.
+**Cost.** None showed in those runs for actions: the median wait was 17.6 to 26.0 s, against 21.0 to 23.6. The reads' p99 was 37 to 58 s, against 40 to 47.
+Somebody behind the same address, who keeps actions standing at the door, puts off the moment at which a member's repeat is overdue. A library's member does not depend on that, since it sends another first copy.

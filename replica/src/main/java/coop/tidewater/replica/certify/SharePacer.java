@@ -6,8 +6,10 @@ import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MAX_SHARE_DELAY_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+import static coop.tidewater.replica.Tuning.YIELDING_MILLIS_AN_HOUR;
 import static coop.tidewater.replica.Tuning.YIELDING_SLOWDOWN;
 
+import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.Peer;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +20,15 @@ import java.util.Map;
  * is no quicker would stay behind for as long. So while a peer is replaying, this node signs no sooner than a slower ledger
  * would, and the release windows follow that as they follow any lag.
  *
- * <p>Any answer is safe. A ledger with time to spare is not held up, so a liar that pretends to replay for ever costs only
- * what that slower ledger would.
+ * <p>Any answer is safe. A ledger with time to spare is not held up, and a busy one only within a ration, since a
+ * liar can pretend to replay for ever.
  */
 final class SharePacer {
     /** The last claims of the peers that fell far behind, until they have caught up. */
     private final Map<Integer, Long> heightsOfLaggards = new HashMap<>();
+
+    /** One for all peers, or liars would take turns. */
+    private final TokenBucket ration = new TokenBucket();
 
     private long yieldsUntilMillis;
     private long appliedMillis;
@@ -57,8 +62,13 @@ final class SharePacer {
         appliedMillis = nowMillis;
         long dueMillis =
                 Math.max(slowerMillis, nowMillis - workedMillis) + Math.round(YIELDING_SLOWDOWN * workedMillis);
-        slowerMillis =
-                nowMillis < yieldsUntilMillis ? Math.min(dueMillis, nowMillis + MAX_SHARE_DELAY_MILLIS) : nowMillis;
-        return slowerMillis - LATE_MILLIS;
+        boolean yields = nowMillis < yieldsUntilMillis
+                && ration.refill(nowMillis, YIELDING_MILLIS_AN_HOUR / 3600.0, YIELDING_MILLIS_AN_HOUR) > 0;
+        slowerMillis = yields ? Math.min(dueMillis, nowMillis + MAX_SHARE_DELAY_MILLIS) : nowMillis;
+        long signsMillis = slowerMillis - LATE_MILLIS;
+        if (signsMillis > nowMillis) {
+            ration.spend(workedMillis);
+        }
+        return signsMillis;
     }
 }

@@ -36,6 +36,16 @@ class SharePacerTest {
         assertThat(delayAfter(100, SWEEP_MILLIS, _ -> 500)).isZero();
     }
 
+    @Test
+    void aLiarThatReplaysForEverHoldsUpAThirtiethOfTheBlocks() {
+        delayAfter(2000, SWEEP_MILLIS, REPLAYING_FOR_EVER);
+        int heldBlocks = 0;
+        for (int block = 0; block < 36_000; block++) {
+            heldBlocks += delayAfter(1, SWEEP_MILLIS, REPLAYING_FOR_EVER) > 0 ? 1 : 0;
+        }
+        assertThat(heldBlocks).isLessThanOrEqualTo(1200);
+    }
+
     private long delayAfter(int blocks, int applyMillis, LongUnaryOperator claim) {
         long delayMillis = 0;
         for (int block = 0; block < blocks; block++, height++) {
