@@ -218,6 +218,17 @@ class RepeatsTest {
     }
 
     @Test
+    void butNotInAnotherNetwork() throws IOException {
+        network.succeeds("pay bob 100 --as alice");
+        Path closed = network.wallet().path().resolve("closed");
+        network.close();
+        network = new SmallNetwork(network.folder.resolve("real"));
+        Files.move(closed, network.wallet().path().resolve("closed"));
+
+        network.succeeds("pay bob 100 --as alice");
+    }
+
+    @Test
     void aRemovalThatIsRepeatedSucceedsOnlyWithTheBanLifted() {
         network.succeeds("space create Garden --as bob");
         network.succeeds("space join 1 --as alice");

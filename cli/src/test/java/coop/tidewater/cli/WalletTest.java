@@ -57,6 +57,7 @@ class WalletTest {
     @Test
     void ofEqualActionsThatAreSignedTogetherOneIsKeptAndItIsNotForgotten(@TempDir Path folder) throws Exception {
         var wallet = new Wallet(folder);
+        wallet.save(new Wallet.Network(Hash.ZERO, wallet.endpoints(List.of("127.0.0.1:1"))));
         SigningKey key = SigningKey.generate();
         var numbers = new AtomicLong();
         var together = new CyclicBarrier(2);
