@@ -207,12 +207,12 @@ final class EqualActions {
         if (effect != Effect.SETS) {
             return successIn(fateOf(earlier));
         }
-        // A node that lags may call it open, though it was done and has been undone. So its receipt shows nothing about
-        // now.
-        if (!isClosed(earlier.action())) {
-            fateOf(earlier);
+        if (isClosed(earlier.action())) {
+            return Optional.empty();
         }
-        return Optional.empty();
+        // A node that lags may call it open, though it was done and has been undone. Only a collection cannot be, and its
+        // command asks at the end what is still due.
+        return successIn(fateOf(earlier)).filter(_ -> wanted instanceof Operation.Collect);
     }
 
     private Fate fateOf(PendingFile earlier) {

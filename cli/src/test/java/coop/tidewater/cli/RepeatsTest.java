@@ -325,6 +325,20 @@ class RepeatsTest {
     }
 
     @Test
+    void aCollectionThatItsRepeatFinishesIsShown() {
+        network.succeeds("mandate monthly Rent bob 300 --as alice");
+        try (var deaf = new FalseNode(asked -> {
+            var refusal = new Encoder();
+            new Frame.Reply(asked.tag(), new Problem(Problem.Code.WRONG_KEY, "no")).encode(refusal);
+            return asked.request() instanceof Request.Submit ? refusal.toBytes() : network.ask(asked);
+        })) {
+            network.fails("mandate collect alice --as bob --node " + deaf.listen());
+        }
+
+        assertThat(network.succeeds("mandate collect alice --as bob")).contains(": done.").doesNotContain("NOT done");
+    }
+
+    @Test
     void aCollectionAsksAtItsEndWhatIsDue() {
         network.succeeds("mandate monthly Rent bob 300 --as alice");
         var isFirst = new AtomicBoolean(true);
