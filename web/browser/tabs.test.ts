@@ -4,6 +4,30 @@ import { Action, actionId, toHex } from "../src/index.ts";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
 
+test("a tab that hangs while it signs does not pay what another has paid meanwhile", async ({ browser, network }) => {
+  const { page } = await Person.arrive(browser, network, { key: "alice", serviceWorkers: "block" });
+  const other = await page.context().newPage();
+  await other.goto(page.url());
+  for (const tab of [page, other]) {
+    await tab.getByLabel("To account").fill("1-95");
+    await tab.getByLabel("Credits", { exact: true }).fill("10");
+    await tab.getByRole("button", { name: "Review" }).click();
+    await expect(tab.getByRole("button", { name: "Pay now" })).toBeVisible();
+  }
+  let wake = () => {};
+  const woken = new Promise<void>((resolve) => {
+    wake = resolve;
+  });
+  await page.route(/v1\/batch/, (route) => woken.then(() => route.continue()));
+  await page.getByRole("button", { name: "Pay now" }).click();
+  await other.getByRole("button", { name: "Pay now" }).click();
+  await expect(other.getByRole("log")).toContainText("Saved");
+
+  wake();
+
+  await expect(page.getByRole("alert")).toContainText("the very same");
+});
+
 test("a tab that was left open does not throw away a key that it has never seen", async ({ browser, network }) => {
   // Dana first tries "Have an account already?", and leaves that tab open.
   const dana = await Person.arrive(browser, network);

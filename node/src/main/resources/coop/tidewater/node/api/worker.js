@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-TZPi7k9bsd0+8b6rCPsU9euDmkMB5PoDGz0c2K1sEH8=";
+const PAGE_HASH = "sha256-sJbvMKN5ooQrxK4qWk2XbMvdZv/Iixx2vgbMCHlhYv8=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
