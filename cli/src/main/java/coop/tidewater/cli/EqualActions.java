@@ -210,7 +210,8 @@ final class EqualActions {
         if (isClosed(earlier.action())) {
             return Optional.empty();
         }
-        // A node that lags may call it open, though it was done and has been undone. Only a collection cannot be, and its
+        // A node that lags may call it open, though it was done and has been undone. Only a collection cannot be, and
+        // its
         // command asks at the end what is still due.
         return successIn(fateOf(earlier)).filter(_ -> wanted instanceof Operation.Collect);
     }

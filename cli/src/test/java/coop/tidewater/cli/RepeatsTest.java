@@ -335,7 +335,9 @@ class RepeatsTest {
             network.fails("mandate collect alice --as bob --node " + deaf.listen());
         }
 
-        assertThat(network.succeeds("mandate collect alice --as bob")).contains(": done.").doesNotContain("NOT done");
+        assertThat(network.succeeds("mandate collect alice --as bob"))
+                .contains(": done.")
+                .doesNotContain("NOT done");
     }
 
     @Test
