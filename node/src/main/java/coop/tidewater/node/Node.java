@@ -105,12 +105,14 @@ public final class Node implements AutoCloseable {
         data.remove(DataFolder.RescueFile.NOTES);
         data.clearScratch(); // An audit or a rescue that was killed has left texts there, which may be erased.
         LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
-        Recovery recovery = Recovery.of(data, lastSigned, network, isRestored);
-        keep(recovery.disk());
+        Recovery found = Recovery.of(data, lastSigned, network, isRestored);
+        keep(found.disk());
         stopwatch.lap("event log");
         Ledger ledger = keep(Recovery.openLedger(config, genesis, data));
         BlockHeader certified = ledger.head().header();
         Roster roster = ledger.head().nextRoster();
+        long firstSeatedEpoch = Math.max(lastSigned.firstEpoch(), data.firstOpenEpoch());
+        Recovery recovery = found.startingIn(Math.max(roster.epoch(), firstSeatedEpoch), data);
         keep(threads);
         var versions = new VersionGate(data, threads);
         if (!versions.admits(roster)) {

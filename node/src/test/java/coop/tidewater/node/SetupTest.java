@@ -7,14 +7,22 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.log.EventLog;
+import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +139,51 @@ class SetupTest {
             data.ownEventIsDurable();
             assertThat(data.isOriginal(true)).isTrue();
             assertThat(data.isOriginal(false)).isFalse();
+        }
+    }
+
+    /** Its ledger is the founding state again. It would take epoch 0 for one in which it has signed nothing, and tell its peers so. */
+    @Test
+    void aLedgerThatIsOlderThanTheLogsFirstEpochMakesAFolderAnOldOne() throws IOException {
+        assertThat(isOriginalAfterAStart(1)).isFalse();
+    }
+
+    /** A crash may take the block that ended the epoch, and the node be needed to certify it again. */
+    @Test
+    void butNotOneThatTheLogReachesBackTo() throws IOException {
+        assertThat(isOriginalAfterAStart(0, 1)).isTrue();
+    }
+
+    /** The rescue needs its signers, and this one has no seat before the restart. */
+    @Test
+    void norOneThatIsBehindARestartWhichTheNodeHasLocked() throws IOException {
+        node.lastSigned().prepareRestartAt(2, Hash.ZERO);
+
+        assertThat(isOriginalAfterAStart(1)).isTrue();
+    }
+
+    private boolean isOriginalAfterAStart(long... signedEpochs) throws IOException {
+        Hash hash = network.genesis.hash();
+        SigningKey key = NodeKeys.read(node.keyFile()).nodeKey();
+        try (var disk = new FolderDisk(node.data().resolve("events"))) {
+            EventLog log = EventLog.open(disk, hash, EventLog.SEGMENT_BYTES, new Random(1), _ -> {});
+            for (long epoch : signedEpochs) {
+                log.append(
+                        Event.create(
+                                hash,
+                                epoch,
+                                new Slot(0, 0, 0),
+                                List.of(),
+                                1,
+                                Payload.EMPTY,
+                                own -> key.sign(own.bytes())),
+                        true);
+            }
+            log.sync();
+        }
+        start().close();
+        try (var data = DataFolder.open(node.data(), hash, 0)) {
+            return data.isOriginal(true);
         }
     }
 

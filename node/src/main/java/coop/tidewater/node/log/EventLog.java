@@ -62,6 +62,7 @@ public final class EventLog {
     private long salt;
     private int syncedBytes;
     private @Nullable Event ownNewest;
+    private long firstOwnEpoch = Long.MAX_VALUE;
 
     private EventLog(Disk disk, int segmentBytes, RandomGenerator salts) {
         this.disk = disk;
@@ -126,6 +127,11 @@ public final class EventLog {
         return ownNewest;
     }
 
+    /** Whether, as it was opened, it holds events of this node's, and all are of later epochs than that. */
+    public boolean beginsAfter(long epoch) {
+        return ownNewest != null && firstOwnEpoch > epoch;
+    }
+
     private void write(Event event, Kind kind) {
         dictionary.write(event, unsynced.choice(kind));
         track(event, kind);
@@ -141,6 +147,9 @@ public final class EventLog {
 
     private void track(Event event, Kind kind) {
         keepFor(event.epoch(), event.round());
+        if (kind != Kind.OTHERS) {
+            firstOwnEpoch = Math.min(firstOwnEpoch, event.epoch());
+        }
         // An older event of its own may come back from a peer, and must not pass for the newest.
         if (kind != Kind.OTHERS && (ownNewest == null || CHAIN_ORDER.compare(event, ownNewest) > 0)) {
             ownNewest = event;
