@@ -387,19 +387,19 @@ class RescuePlansTest {
 
     private void endorseTomorrowsPlanWithoutTheStaleNode() throws IOException {
         each("offer", EMPTIED, BEST, LIAR);
-        try (Rescue rescue = aDayAhead(LIAR, said -> plan = lastWord(said))) {
+        try (Rescue rescue = daysAhead(1, LIAR, said -> plan = lastWord(said))) {
             rescue.plan(Set.of(STALE));
         }
         for (int id : List.of(EMPTIED, LIAR)) {
-            try (Rescue rescue = aDayAhead(id, _ -> {})) {
+            try (Rescue rescue = daysAhead(1, id, _ -> {})) {
                 rescue.endorse(Hash.fromHex(plan), 0, Set.of(STALE));
             }
         }
         Files.move(folder.resolve("rescue"), folder.resolve("ahead"));
     }
 
-    private Rescue aDayAhead(int id, Consumer<String> say) throws IOException {
-        InstantSource clock = InstantSource.offset(InstantSource.system(), Duration.ofDays(1));
+    private Rescue daysAhead(int days, int id, Consumer<String> say) throws IOException {
+        InstantSource clock = InstantSource.offset(InstantSource.system(), Duration.ofDays(days));
         return new Rescue(NodeConfig.read(node(id).configFile()), folder.resolve("rescue"), clock, say);
     }
 
@@ -573,7 +573,31 @@ class RescuePlansTest {
         Path lock = node(EMPTIED).data().resolve("rescue-lock");
         assertThat(Files.readString(lock, ISO_8859_1)).contains(POST);
 
-        List<Node> running = start(HONEST);
+        runUntilItIsGone(lock, HONEST);
+    }
+
+    /** The missing disks turn up, and a day later the others go on in the epoch that had stopped. */
+    @Test
+    void norInThatOfARescueThatWasGivenUp() throws Exception {
+        Folders.delete(folder.resolve("net"));
+        copy(folder.resolve("sound"), folder.resolve("net"));
+        for (int id : ALL) {
+            try (Rescue rescue = daysAhead(-1, id, _ -> {})) {
+                rescue.offer();
+            }
+        }
+        try (Rescue rescue = daysAhead(-1, BEST, said -> plan = lastWord(said))) {
+            rescue.plan(Set.of());
+        }
+        each("endorse", ALL);
+        each("lock", LIAR);
+
+        runUntilItIsGone(node(LIAR).data().resolve("rescue-lock"), ALL);
+    }
+
+    private void runUntilItIsGone(Path lock, int... ids) throws InterruptedException {
+        assertThat(lock).exists();
+        List<Node> running = start(ids);
         try {
             while (Files.exists(lock)) {
                 Thread.sleep(100);

@@ -314,11 +314,17 @@ public final class DataFolder implements Closeable {
     }
 
     public Optional<byte[]> read(RescueFile file) throws IOException {
-        return has(file.fileName) ? Optional.of(Files.readAllBytes(folder.resolve(file.fileName))) : Optional.empty();
+        Path path = folder.resolve(file.fileName);
+        try {
+            return has(file.fileName) ? Optional.of(Checksum.removed(Files.readAllBytes(path))) : Optional.empty();
+        } catch (MalformedException damaged) {
+            throw new SetupException(path + " is damaged. Delete it, and offer again."
+                    + " If this node has endorsed a plan for the present epoch before, tell the other operators");
+        }
     }
 
     public void write(RescueFile file, byte[] contents) throws IOException {
-        write(file.fileName, contents);
+        write(file.fileName, Checksum.added(contents));
     }
 
     public void remove(RescueFile file) throws IOException {

@@ -5,18 +5,29 @@ import static java.lang.System.Logger.Level.WARNING;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.protocol.block.BlockHeader;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 
-/**
- * Removes a rescue's lock from a running node whose ledger has left that epoch, after which the lock binds no more. A node that could not
- * take the restart in at {@code finish} still has one, and the plan in it holds texts that may be erased.
- */
+/** Removes a rescue's lock from a running node once it binds no more, since the plan in it holds texts that may be erased. */
 public final class LockSweeper implements Runnable {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
+    /**
+     * If the epoch has a block from after the plan, an honest node of the plan's has run since its offer, and will never lock. A higher block
+     * alone shows nothing: it may be a late disk's. This is for the clocks.
+     */
+    private static final long MARGIN_MILLIS = Duration.ofHours(12).toMillis();
+
     private final DataFolder data;
     private final Ledger ledger;
-    private long sweptEpoch;
+
+    /** No lock is written while the node runs, so the file is read only at first, and when one of these is passed. */
+    private long lockedEpoch = -1;
+
+    private long dueMillis;
+    private boolean isFailing;
 
     public LockSweeper(DataFolder data, Ledger ledger) {
         this.data = data;
@@ -25,15 +36,27 @@ public final class LockSweeper implements Runnable {
 
     @Override
     public void run() {
-        long epoch = ledger.durable().header().nextEpoch();
-        if (epoch == sweptEpoch) {
+        BlockHeader newest = ledger.durable().header();
+        if (!isDue(newest)) {
             return;
         }
-        sweptEpoch = epoch;
         try {
-            RescueLock.removeIfBefore(epoch, data);
+            Optional<RescueLock> lock = RescueLock.read(data);
+            lockedEpoch = lock.map(held -> held.roster().epoch()).orElse(Long.MAX_VALUE);
+            dueMillis =
+                    lock.map(held -> held.plan().timeMillis() + MARGIN_MILLIS).orElse(Long.MAX_VALUE);
+            if (isDue(newest)) {
+                data.remove(DataFolder.RescueFile.LOCK);
+            }
         } catch (IOException | RuntimeException e) {
-            LOG.log(WARNING, "cannot remove the lock of an earlier rescue, which may hold texts that are erased: " + e);
+            if (!isFailing) {
+                LOG.log(WARNING, "cannot remove a rescue's lock, which may hold texts that are erased: " + e);
+            }
+            isFailing = true;
         }
+    }
+
+    private boolean isDue(BlockHeader newest) {
+        return newest.nextEpoch() > lockedEpoch || newest.timeMillis() > dueMillis;
     }
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
@@ -29,6 +30,20 @@ class DataFolderTest {
 
             data.raiseFirstOpenEpoch(1);
             assertThat(data.firstOpenEpoch()).isOne();
+        }
+    }
+
+    @Test
+    void aDamagedFileOfARescuesIsNamedAndNotBelieved(@TempDir Path folder) throws IOException {
+        try (DataFolder data = DataFolder.open(folder, Hash.ZERO, 0)) {
+            data.write(DataFolder.RescueFile.ENDORSED, new byte[] {1, 2, 3});
+            Path file = folder.resolve("rescue-endorsed");
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length - 1] ^= 1;
+            Files.write(file, bytes);
+
+            assertThatThrownBy(() -> data.read(DataFolder.RescueFile.ENDORSED))
+                    .hasMessageContaining("rescue-endorsed is damaged");
         }
     }
 }
