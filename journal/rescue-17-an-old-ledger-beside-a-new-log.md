@@ -11,4 +11,6 @@ None of 23,617 receipts was in that history. No liar was needed. It is beyond th
 
 **Test.** `SetupTest.aLedgerThatIsOlderThanTheLogsFirstEpoch...`, which was seen to fail without the fix. The two after it keep those exceptions.
 
+**The first case again.** The three waited, and answered no client. After a rescue with the fourth, all four had all 24,167 receipts.
+
 **Cost.** A node whose ledger is of such an epoch waits for the others to move on, as one with a damaged ledger does.

@@ -10,4 +10,6 @@ Found by a tester.
 
 **Test.** `TwoBehindRoutersTest.blocksGoOnWhicheverOfTheOthersGoesDown`, which was seen to fail without the fix.
 
+**The first case again.** On real processes the network went on after each kill.
+
 **Cost.** A node that is nearly cut off may ask for events that its peer has dropped.
