@@ -10,6 +10,8 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
@@ -38,11 +40,14 @@ final class EqualActions {
     private final Operation wanted;
     private final Effect effect;
     private final @Nullable Long again;
+    /** That of the read from which the command worked out what it wants. */
+    private final long readPosition;
 
     /** @param again the position of an equal action that the member knows of, after which one more is meant */
     EqualActions(Home home, Session session, Wallet.Key key, Operation wanted, @Nullable Long again) {
         this.home = home;
         this.session = session;
+        this.readPosition = session.lastReadPosition();
         this.key = key;
         this.account = session.accountOf(key);
         this.wanted = wanted;
@@ -207,6 +212,9 @@ final class EqualActions {
         if (effect != Effect.SETS) {
             return successIn(fateOf(earlier));
         }
+        if (wanted instanceof Operation.Vote(long _, Motion.Grant(Mandate.Monthly _))) {
+            return grantSinceTheRead(earlier);
+        }
         if (isClosed(earlier.action())) {
             return Optional.empty();
         }
@@ -214,6 +222,21 @@ final class EqualActions {
         // its
         // command asks at the end what is still due.
         return successIn(fateOf(earlier)).filter(_ -> wanted instanceof Operation.Collect);
+    }
+
+    /** The check that this month is unpaid is void if it did not see the earlier grant, which may have been collected. */
+    private Optional<Receipt> grantSinceTheRead(PendingFile earlier) {
+        Optional<Receipt> unseen = successIn(
+                        isClosed(earlier.action()) ? Fate.of(session.client(), earlier.action()) : fateOf(earlier))
+                .filter(receipt -> receipt.position() > readPosition);
+        if (unseen.isPresent()
+                && !new PresentState(session, account, key.secret().publicKey()).holds(wanted)) {
+            throw new CommandException(
+                    "nothing was signed, because an earlier command's vote is done:\n  "
+                            + Words.of(earlier.action(), unseen.get()) + "\nAs of " + session.asOf()
+                            + " that mandate needs more votes, or has ended. Repeating the command checks the month again, and votes anew.");
+        }
+        return unseen;
     }
 
     private Fate fateOf(PendingFile earlier) {

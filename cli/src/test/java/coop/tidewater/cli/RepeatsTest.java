@@ -388,6 +388,42 @@ class RepeatsTest {
     }
 
     @Test
+    void norByARepeatThatFirstAsksANodeWhichLags() throws IOException, InterruptedException {
+        var payer = new Query.OfAccount(0);
+        var oldAnswers = new ArrayList<byte[]>();
+        for (int tag = 0; tag < 10; tag++) {
+            oldAnswers.add(network.ask(new Request.Tagged(tag, new Request.Read(payer, 0))));
+        }
+        String grant = "mandate monthly Rent bob 300 --as alice";
+        losingItsAnswer(grant);
+        var elsewhere = new Wallet(network.folder.resolve("elsewhere"));
+        elsewhere.save(network.wallet().network());
+        elsewhere.link(network.wallet().key("alice"), 0);
+        for (String command : List.of("mandate collect alice", "mandate cancel Rent")) {
+            new Terminal(network.folder)
+                    .succeeds(
+                            "elsewhere",
+                            command + " --as alice --node " + network.config().api());
+        }
+
+        var lags = new AtomicBoolean(true);
+        try (var lagging = new FalseNode(asked -> {
+            if (asked.request() instanceof Request.Read read && read.query() instanceof Query.OfNumber) {
+                lags.set(false);
+            }
+            return lags.get()
+                            && asked.request() instanceof Request.Read read
+                            && read.query().equals(payer)
+                    ? oldAnswers.get((int) asked.tag())
+                    : network.ask(asked);
+        })) {
+            assertThat(network.fails(grant + " --timeout 120 --node " + lagging.listen()))
+                    .contains("has ended");
+        }
+        assertThat(network.fails(grant)).contains("--from");
+    }
+
+    @Test
     void aPaymentIsMadeOnceThoughAnotherOfTheAccountsKeysRepeatsIt() throws IOException {
         network.succeeds("key new laptop");
         network.succeeds("key add laptop --as alice");
