@@ -1,6 +1,6 @@
 // Disks whose calls fail for a moment, at work or during a start, on the few or on all; disks that hang; and losses of power in the middle of a call.
 // No disk forgets what it has synced. A node may halt or exit when a call fails, and is then started again, unless it was only told that there is no room.
-// Meanwhile it must give no wrong answer. Use it with `posts`, `recall` and an odd seed. It needs `cc`. In the control no call fails.
+// It must name that error, in English, and meanwhile give no wrong answer. Use it with `posts`, `recall` and an odd seed. It needs `cc`. In the control no call fails.
 import { constants } from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { CALLS, equip } from '../faults/mishaps.js';
@@ -11,6 +11,7 @@ import { allServe, comesTrue } from '../trials.js';
 const STRIKING_MILLIS = 5_000;
 const POLL_MILLIS = 250;
 const CHANGES = CALLS.write | CALLS.sync | CALLS.open | CALLS.relink;
+const WORDS = { EIO: 'Input/output error', ENOSPC: 'No space left on device', EMFILE: 'Too many open files' };
 
 /** `spared` is the most that are. */
 const FAILURES = [
@@ -42,7 +43,7 @@ export async function trouble(scene) {
     const struck = mishap.end();
     const { phase, reason } = await client.status(node);
     if (!error) machine.start();
-    log.announce('mishap', { node, from, struck, mayStop: Boolean(error), phase, reason });
+    log.announce('mishap', { node, from, struck, error, phase, reason });
   };
   // Once only. A node may learn of a failed sync only at its next write.
   const restartIfItStops = async (machine, isMended) => {
@@ -66,15 +67,23 @@ export async function trouble(scene) {
   }
 }
 
-const isExcused = (history) => ({ node, at }) =>
-  history.all('mishap').some((each) => each.mayStop && each.node === node && each.from <= at && !history.all('mended').some((mended) => mended.at >= each.at && mended.at < at));
+const isMendedBetween = (history, from, until) => history.all('mended').some(({ at }) => at >= from && at < until);
+
+/** The errors that the node had been given by then, since all last served. */
+const errorsOf = (history, { node, at }) =>
+  history.all('mishap').filter((each) => each.error && each.struck > 0 && each.node === node && each.from <= at && !isMendedBetween(history, each.at, at));
+
+const isExcusedHalt = (history, halt) => errorsOf(history, halt).some(({ error }) => (halt.reason ?? halt.line).includes(WORDS[error]));
+
+const isExcusedDeath = (history, death) =>
+  errorsOf(history, death).some(({ error }) => history.all('lastWords').some(({ node, pid, line }) => node === death.node && pid === death.pid && line.includes(WORDS[error])));
 
 export const checks = {
   *'P6 a fault costs only time'(history) {
     yield* history.all('expected').filter(({ isMet }) => !isMet);
-    yield* [...history.all('status').filter(({ phase }) => phase === 'halted'), ...history.all('halted')].filter((halt) => !isExcused(history)(halt));
+    yield* [...history.all('status').filter(({ phase }) => phase === 'halted'), ...history.all('halted')].filter((halt) => !isExcusedHalt(history, halt));
     yield* history.all('brokenOff');
   },
 
-  'P7 no node exits': (history) => [...history.all('died').filter((death) => !isExcused(history)(death)), ...history.all('outOfMemory')],
+  'P7 no node exits': (history) => [...history.all('died').filter((death) => !isExcusedDeath(history, death)), ...history.all('outOfMemory')],
 };
