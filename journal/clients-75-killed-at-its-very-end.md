@@ -16,6 +16,7 @@ The libraries keep nothing and take nothing for a repeat: a program signs, store
 
 **Test.** `KilledPaymentTest`, the first case, ends the process in that very moment. `RepeatsTest.whatHasSucceededIsNotDoneAgainUnasked` has the twins, and `aPaymentIsKnownThoughNoNodeHasItsReceiptAnyMore` the lookup.
 `InterleavedRepeatsTest` now allows one payment, and one for each position that is named. `crash.test.ts` kills the browser.
+All but `InterleavedRepeatsTest` were seen to fail before the fix.
 
 **Cost.** Every second equal payment, post or proposal from a folder needs `--again`, or a payment another reference, with no fault at all. Tests and `lab/pay-run`, which paid equal sums, now give references.
 The folder grows by two small files for each such action, beside its receipt, and a command writes one more file to the disk. Only what is still pending is listed. A page's database grows by about 200 bytes for each distinct payment.

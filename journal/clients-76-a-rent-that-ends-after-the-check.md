@@ -10,5 +10,6 @@ The page checked only at the review, however long before "Allow it" that was.
 **Fix.** While the mandate stands the command signs nothing: it succeeds by an earlier command's action, or is refused. The page refuses too, and checks again when the member allows it.
 
 **Test.** `RepeatsTest.norIfTheOldOneEndsWhileTheCommandRuns`, and the rent's case in `treasury.test.ts`. `andThoughTheAnswerToTheRepeatWasLostToo` needed the second grant to be sent, so it loses two answers to a cancellation now.
+Seen to fail before the fix.
 
 **Cost.** One more read on the page.

@@ -9,5 +9,6 @@ Found by a browser test that failed on a busy machine.
 **Fix.** It still shows the form by then, but goes on waiting, and fills in what the member has not.
 
 **Test.** The last case of `hosting.test.ts`.
+Seen to fail before the fix.
 
 **Cost.** None.

@@ -9,5 +9,6 @@ Found by a tester, in the fix of clients-50, on real nodes. Twins: clients-50, c
 **Fix.** Only this month or a later one skips it. The page offers no earlier month.
 
 **Test.** `RepeatsTest.aRentThatIsSetUpAgainIsNotCollectedTwiceInOneMonth`.
+Seen to fail before the fix. The tester's script holds on four real nodes now.
 
 **Cost.** None.

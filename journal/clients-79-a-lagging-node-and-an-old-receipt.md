@@ -9,5 +9,6 @@ Found by a tester, in the fix of clients-73, on real nodes. Twins: clients-70, c
 **Fix.** What can be undone is never taken up by its receipt alone. The earlier action is finished, and then a new one is signed. If the rules refuse that, a read must prove that what was asked holds.
 
 **Test.** `RepeatsTest.andThoughANodeThatLagsCallsThatOneOpen`.
+Seen to fail before the fix. A rerun of the tester's script timed out on an overloaded machine, with no verdict.
 
 **Cost.** A repeat that finishes the earlier action makes a second, which changes nothing. If that is refused and no read can show the first one's effect, it exits with 1.

@@ -9,5 +9,6 @@ Found by a tester, on real nodes.
 **Fix.** "Cancel" goes while the payment is being signed, and comes back if that fails. The same for "Allow it".
 
 **Test.** `trouble.test.ts`, "a payment that is being signed offers no way to cancel it".
+Seen to fail before the fix. The tester's script holds on four real nodes now.
 
 **Cost.** None.

@@ -9,5 +9,6 @@ Found by a tester, on real nodes. Twins: clients-60, clients-74.
 **Fix.** Whatever takes a number keeps clear of all that is stored. An action that is proved displaced, or lapsed, is shown as "Not done".
 
 **Test.** The last case of `invitation.test.ts`.
+Seen to fail before the fix. A rerun of the tester's script stopped early: it pays an equal sum twice, which now takes another button.
 
 **Cost.** None.

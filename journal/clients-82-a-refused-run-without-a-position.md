@@ -9,5 +9,6 @@ Found by a tester, on real nodes.
 **Fix.** Both do, and the command and the page give its position and time, for every such refusal. A node that lags still gets the run refused, and a repeat pays it.
 
 **Test.** `MembersTest` and `members.test.ts`, at the run that is not yet approved.
+The first was seen to fail before the fix. The tester's script still counts the sentence as a fault; it is now followed by "as of position 1, ... 15 s ago".
 
 **Cost.** None.

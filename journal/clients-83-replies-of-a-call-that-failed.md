@@ -9,5 +9,6 @@ Found by a tester, by reading.
 **Fix.** Each has its own, as in the TypeScript library.
 
 **Test.** `RunsTest.aPayerThatIsCalledAgainTakesNoReplyOfTheCallThatFailed`.
+Seen to fail before the fix.
 
 **Cost.** None.

@@ -9,5 +9,6 @@ Found by a tester, by reading. Twins: clients-73.
 **Fix.** It asks for any role.
 
 **Test.** `RepeatsTest.aRemovalThatIsRepeatedSucceedsOnlyWithTheBanLifted`, at its end.
+Seen to fail before the fix.
 
 **Cost.** None.

@@ -9,5 +9,6 @@ Found by a tester, by reading. Twins: clients-50, clients-76, clients-78.
 **Fix.** "Agree" has it too, for any first month that has begun.
 
 **Test.** `treasury.test.ts`, "nor does an officer agree to a rent for a month that is paid".
+Seen to fail before the fix.
 
 **Cost.** Officers who do mean to pay a month twice all need the command, with `--from`.

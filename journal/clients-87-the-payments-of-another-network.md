@@ -9,5 +9,6 @@ Found by a tester, in the fix of clients-75, on real nodes.
 **Fix.** It has.
 
 **Test.** `RepeatsTest.butNotInAnotherNetwork`.
+Seen to fail before the fix.
 
 **Cost.** None.

@@ -9,5 +9,6 @@ Found by a tester, in the fix of clients-79, on real nodes.
 **Fix.** A collection that the repeat finishes answers it, since nothing undoes one.
 
 **Test.** `RepeatsTest.aCollectionThatItsRepeatFinishesIsShown`.
+Seen to fail before the fix.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # ledger-15: a thief with a guardian's other key could put a recovery off again and again
 
-Found by a tester, in the fix of ledger-10. Twins: ledger-13.
+Found by a tester, in the fix of ledger-10. Twins: ledger-13; ledger-19, which the first fix caused; and ledger-20, a case that is still open.
 
 **How it showed.** The thief moved to revoke the key that the ward had named, and withdrew. Each time the ward's delay started anew. The guardian saw nothing: no vote stood, and their key worked.
 
@@ -12,7 +12,7 @@ its lead anyway, or a vote's key has left. Since the pause can bring the time th
 
 Rejected: a plain pause, or the old due time, by which a stolen key finishes a theft soon after objecting. And a limit for each key that moves, since a thief can add keys.
 
-What is left is no fault of this rule. A thief who keeps the guardian's account locked, or its named key about to be removed, holds the recovery up for that long. The same thief could let the motion run out and remove the key for good,
+Beside ledger-20, what is left is no fault of this rule. A thief who keeps the guardian's account locked, or its named key about to be removed, holds the recovery up for that long. The same thief could let the motion run out and remove the key for good,
 and the ledger cannot tell that from an owner who removes a stolen one. But the guardian now sees it whenever they look or pay, and one halt ends it.
 
 **Test.** `FormerTrusteesTest.aGuardiansOtherKeyCannotPutARecoveryOffForEver`, the first case, and `itIsPutOffByJustTheTimeForWhichTheNamedKeyCouldNotSpend` failed before. Three more hold that the delay is not cut short.

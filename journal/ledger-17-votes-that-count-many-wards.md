@@ -10,5 +10,6 @@ Found by a tester, in the fix of ledger-13, on real nodes.
 shared among co-ops as erasures are. The number is known only afterwards, so a co-op's last action may exceed its part.
 
 **Test.** `FormerTrusteesTest.aVoteThatGoesThroughManyWardsPaysForThemAndABlockHoldsOnlySoMany`.
+Seen to fail before the fix. In the tester's script the other member's longest wait is now 1.4 s, against 1.8 s in its control, on a busy machine.
 
 **Cost.** A rule changes. A guardian with votes open pays a little more for each further one. While a member of the same co-op fills its part of the blocks, such a guardian's votes wait, until that member's allowance is spent: some forty blocks for each account.

@@ -9,5 +9,6 @@ Found by a tester, on real nodes. Twins: ledger-12.
 **Fix.** The owner's is too, wherever it would have to wait. The command then succeeds by the earlier action.
 
 **Test.** `AccessTest.anOwnerWhoAsksAgainForWhatIsSoOpensNoVote` and `RepeatsTest.aVoteThatIsRepeatedSucceedsIfTheFirstDid`. Both models follow the rule.
+Seen to fail before the fix. The tester's script holds on four real nodes now.
 
 **Cost.** A rule changes.

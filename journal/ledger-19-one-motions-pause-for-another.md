@@ -9,5 +9,6 @@ Found by a tester, in the fix of ledger-15, on real nodes. Twins: ledger-15, and
 **Fix.** A pause counts only for its own motion, and only while every key that backs it is held (`AccessRules.pauseOf`).
 
 **Test.** `FormerTrusteesTest.oneMotionsPauseDoesNotShortenAnothersDelay` and `norDoesTimeThatRestedOnAKeyWhichLeavesDuringThePause`. Both models follow the rule.
+Seen to fail before the fix. The tester's script holds on four real nodes now.
 
 **Cost.** ledger-20.

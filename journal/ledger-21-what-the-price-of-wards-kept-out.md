@@ -9,5 +9,6 @@ Found by a tester, in the fix of ledger-17, on real nodes.
 **Fix.** What needs no allowance needs no room for wards. The reserve pays nothing for an action's first 32.
 
 **Test.** `FormerTrusteesTest.aVoteThatGoesThroughManyWardsPaysForThemAndABlockHoldsOnlySoMany` and `aFrozenGuardianWithAllTheirPlacesInUseKeepsTheirVotes`.
+Seen to fail before the fix. The tester's frozen guardian now has ten votes of ten; the flood was not run again.
 
 **Cost.** A block may go through more wards than its room, by up to two such actions for each key that has not voted.

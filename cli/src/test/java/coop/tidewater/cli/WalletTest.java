@@ -7,15 +7,23 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Inclusion;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +67,12 @@ class WalletTest {
         var wallet = new Wallet(folder);
         wallet.save(new Wallet.Network(Hash.ZERO, wallet.endpoints(List.of("127.0.0.1:1"))));
         SigningKey key = SigningKey.generate();
+        var block = new CertifiedHeader(
+                new BlockHeader(
+                        1, 0, 0, 50, 50, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, Optional.empty()),
+                new Certificate(
+                        BitSet.valueOf(new long[] {1}),
+                        NodeKeys.generate().blockKey().sign(Hash.ZERO)));
         var numbers = new AtomicLong();
         var together = new CyclicBarrier(2);
         try (var commands = Executors.newFixedThreadPool(2)) {
@@ -75,8 +89,19 @@ class WalletTest {
                         .flatMap(Optional::stream)
                         .toList();
                 assertThat(kept).hasSize(1);
-                kept.getFirst().close(Optional.empty());
-                assertThat(kept.getFirst().path()).exists();
+                PendingFile file = kept.getFirst();
+                var inclusion = new Inclusion(file.action().id(), round, Outcome.DONE, List.of());
+                file.close(Optional.of(new Receipt(inclusion, block)));
+                assertThat(file.path()).exists();
+                assertThat(PendingFile.lastDone(wallet, 0, payment)
+                                .map(PendingFile.Receipted::file)
+                                .map(PendingFile::path))
+                        .contains(file.path());
+                // Nor does a command that looked before it was kept get to keep a second.
+                Action late = Action.sign(Hash.ZERO, 0, key, numbers.getAndIncrement(), payment);
+                assertThat(PendingFile.keepAfter(
+                                List.of(), Optional.empty(), wallet, late, each -> PendingFile.asksFor(each, payment)))
+                        .isEmpty();
             }
         }
     }
