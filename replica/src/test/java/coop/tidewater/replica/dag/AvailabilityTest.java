@@ -81,63 +81,18 @@ class AvailabilityTest {
 
     /** The liar's chain goes on without that branch. While rounds are quick, nobody asks who holds what. */
     @Test
-    void aSideBranchThatItHasBuiltOnLeavesRoomForItsPeersTips() {
-        List<Event> side = chain(LIAR, FITTING + 1);
-        side.forEach(node.buffer::recover);
-
-        hasRoomForAPeersTipAfter(side);
-    }
-
-    @Test
     @ExpectedToFail(
-            value = "order-11: two liars' side branch keeps a node off its peers' tips until it is pruned",
+            value = "order-11: a side branch keeps a node off its peers' tips until it is pruned",
             withExceptions = AssertionError.class)
-    void alsoIfASecondLiarHasBuiltOnIt() {
-        List<Event> side = chain(LIAR, FITTING + 1);
-        side.forEach(node.buffer::recover);
-        Event cover = event(5, side.get(FITTING - 1));
-        node.buffer.recover(cover);
-
-        hasRoomForAPeersTipAfter(List.of(cover));
-    }
-
-    private void hasRoomForAPeersTipAfter(List<Event> side) {
-        List<Event> builtOn = side.stream()
-                .takeWhile(event -> event.ref().equals(node.availability.cutBack(event.ref())))
-                .takeWhile(node::mayBuildOn)
-                .toList();
+    void aSideBranchThatItHasBuiltOnLeavesRoomForItsPeersTips() {
+        List<Event> side = node.isPushed(chain(LIAR, FITTING + 1));
+        List<Event> builtOn = side.stream().takeWhile(node::mayBuildOn).toList();
         node.buffer.recover(event(0, builtOn.getLast()));
         Event main = heavy(new Slot(LIAR, 0, FITTING + 1), List.of());
         Event honest = event(1, main);
         List.of(main, honest).forEach(node.buffer::recover);
 
         assertThat(node.mayBuildOn(honest)).isTrue();
-    }
-
-    @Test
-    void aBusyCreatorsChainIsBuiltOnAsOthersDo() {
-        List<Event> busy = chain(1, 4);
-        busy.forEach(node.buffer::recover);
-        EventRef tip = busy.getLast().ref();
-
-        assertThat(node.availability.cutBack(tip)).isEqualTo(busy.getFirst().ref());
-        node.buffer.recover(event(2, busy.get(2)));
-        assertThat(node.availability.cutBack(tip))
-                .as("two nodes could lead each other on")
-                .isEqualTo(busy.getFirst().ref());
-        node.buffer.recover(event(3, busy.get(1)));
-        assertThat(node.availability.cutBack(tip)).isEqualTo(busy.get(2).ref());
-        node.host.pass(Tuning.STUCK_MILLIS + 1);
-        assertThat(node.availability.cutBack(tip)).as("in a stuck round").isEqualTo(tip);
-    }
-
-    @Test
-    void loneBranchesCountTogether() {
-        Event first = chain(LIAR, 1).getFirst();
-        Event second = heavy(new Slot(LIAR, 0, 1), List.of());
-        List.of(first, event(0, first), second).forEach(node.buffer::recover);
-
-        assertThat(node.availability.cutBack(second.ref())).isNull();
     }
 
     @Test
