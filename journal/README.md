@@ -207,6 +207,13 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [archive-5](archive-5-a-seed-from-before-an-erasure.md) One erasure made a seed useless for that page
 - [archive-6](archive-6-an-audit-across-a-change-of-roster.md) `audit` failed a sound archive that had rewritten a page after a change of roster
 - [archive-7](archive-7-attesting-past-holes.md) An archive that was put back from a copy attested past its holes
+- [archive-8](archive-8-a-second-gap.md) Only an archive's first gap got its lines
+- [archive-9](archive-9-a-bad-sector.md) One bad sector stopped an archive's attestations for good
+- [archive-10](archive-10-other-digits.md) An archive on a Persian machine named its objects with other digits
+- [archive-11](archive-11-an-audit-of-damaged-lines.md) `commons audit` passed an archive with damage beside its lines
+- [archive-12](archive-12-blamed-for-an-erasure.md) A node that stood still blamed an honest archive for an erasure
+- [archive-13](archive-13-an-unsynced-deletion.md) A loss of power could bring back what an archive had deleted
+- [archive-14](archive-14-zeros-for-a-failed-read.md) The first fix of archive-9 destroyed blocks whose reads failed for a while
 - [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
 - [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
 - [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one
@@ -267,7 +274,21 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients-72](clients-72-an-upgrade-proposed-twice.md) A repeated `roster upgrade` was not equal to the first
 - [clients-73](clients-73-an-old-receipt-for-a-rotation.md) An old receipt passed for a rotation, or a withdrawal, that had been undone
 - [clients-74](clients-74-an-invitation-discarded-unshown.md) The page discarded an invitation that it had not shown
-- [clients-75](clients-75-killed-at-its-very-end.md) A `pay` that is killed after its receipt looks finished, so a retry pays again
+- [clients-75](clients-75-killed-at-its-very-end.md) A `pay` that was killed after its receipt looked finished, so a retry paid again
+- [clients-76](clients-76-a-rent-that-ends-after-the-check.md) A rent that ended just after the check could be set up again for a month that was paid
+- [clients-77](clients-77-a-slow-hosts-offer.md) The page gave up on a slow host's offer, and left a newcomer an empty form
+- [clients-78](clients-78-a-rent-from-an-earlier-month.md) A rent that was set up again with an earlier `--from` was collected twice in the month
+- [clients-79](clients-79-a-lagging-node-and-an-old-receipt.md) With a node that lagged, an old receipt still passed for a rotation that had been undone
+- [clients-80](clients-80-a-cancel-that-did-not-cancel.md) The page's "Cancel" closed a payment that was being signed, and it was then made
+- [clients-81](clients-81-a-payment-with-an-invitations-number.md) After a reload the page gave a payment the number of its own waiting invitation
+- [clients-82](clients-82-a-refused-run-without-a-position.md) A pay run was called unapproved, by an answer whose position was not given
+- [clients-83](clients-83-replies-of-a-call-that-failed.md) A `RunPayer` that was called again took the replies of the call that had failed
+- [clients-84](clients-84-a-removal-beside-a-new-invitation.md) An old receipt passed for a removal from a space, though the member had been invited again
+- [clients-85](clients-85-agreeing-to-a-paid-month.md) An officer's "Agree" could grant a month's rent that was paid already
+- [clients-86](clients-86-two-tabs-and-one-that-hangs.md) The page paid twice if one tab hung while it signed, and the member paid in another
+- [clients-87](clients-87-the-payments-of-another-network.md) A payment of another network passed for done, and `--again` then paid at every repeat
+- [clients-88](clients-88-a-collection-shown-as-not-done.md) The repeat of `mandate collect` collected the rent, and showed only "NOT done"
+- [clients-89](clients-89-a-repeated-grant-and-a-node-that-lags.md) Through a node that lagged, the repeat of `mandate monthly` granted a paid month again
 - [clients-90](clients-90-equal-payments-at-once.md) Two equal payments side by side both got a receipt, and one was made
 - [clients-91](clients-91-json-without-a-limit.md) 64 KB from an operator's public address ended a TypeScript program, and froze the page
 - [clients-92](clients-92-rosters-without-end.md) A liar froze the page for seconds at every read, and was not blamed
@@ -290,6 +311,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [door-15](door-15-long-numbers.md) JSON could not look up a number of 19 digits
 - [door-16](door-16-outsiders.md) An operator could have every node call an outsider for ever
 - [door-20](door-20-strangers-hold-the-guides-places.md) Four strangers could keep a lost node from every guide
+- [door-30](door-30-handshakes-of-calls-that-have-ended.md) A stranger filled a node's heap through the peers' port
 - [history-1](history-1-new-disks-have-no-lines.md) Disks that were replaced in turn took every statement off the nodes
 - [history-2](history-2-a-gap-and-then-new-disks.md) An archive with a gap stopped for good if all disks were replaced while it was away
 - [history-3](history-3-a-snapshot-hid-released-posts.md) A snapshot hid the released volumes of posts that a node still had
@@ -300,7 +322,11 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [history-8](history-8-a-lower-limit-on-a-full-disk.md) On a full disk, a lower `history` freed nothing
 - [history-9](history-9-an-audit-and-a-damaged-founding-state.md) `audit` failed a node that had mended itself, if the damaged file came from the founding state
 - [history-10](history-10-liars-save-up-their-turns.md) Liars that began late could keep a returning node from its chains
-- [known-1](known-1-pages-in-31-bits.md) The count of pages ended at 2^31, and the heap grows by 400 MB a year. The first is fixed
+- [history-11](history-11-a-manifest-too-long.md) After six and a half years no snapshot could be fetched
+- [history-12](history-12-an-audit-without-blocks.md) `commons audit` passed a node that had lost blocks
+- [history-13](history-13-a-killed-audit.md) A killed audit left erased texts in the data folder for good
+- [history-14](history-14-blocks-wait-for-long-texts.md) A returning node's blocks waited for long texts, and it fetched each text again and again
+- [known-1](known-1-pages-in-31-bits.md) The count of pages ended at 2^31, and the heap grew by 400 MB a year
 - [known-2](known-2-an-undeclared-rollback.md) A machine that is rolled back in a stall, undeclared, forks and is convicted
 - [known-3](known-3-an-enemy-that-reads-and-delays.md) An enemy that both reads tickets and delays honest witnesses keeps an election open. Open
 - [known-4](known-4-the-long-run.md) A member whose copies were all repeats was never served in an overload
@@ -319,7 +345,13 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [ledger-12](ledger-12-a-late-guardian-locks.md) A guardian who voted for a recovery that was over locked the account
 - [ledger-13](ledger-13-a-delay-that-never-started-again.md) A delay that was stopped did not start again when the key was kept after all
 - [ledger-14](ledger-14-one-key-filled-the-list-of-wards.md) A stolen key filled a guardian's list of wards, and no other key could empty it
-- [ledger-15](ledger-15-a-recovery-that-is-put-off.md) A thief with a guardian's other key can put a recovery off again and again
+- [ledger-15](ledger-15-a-recovery-that-is-put-off.md) A thief with a guardian's other key could put a recovery off again and again
+- [ledger-16](ledger-16-an-officers-fifth-vote.md) An officer who backed four motions could not vote to remove a key
+- [ledger-17](ledger-17-votes-that-count-many-wards.md) One guardian's votes stopped everybody's receipts for over a minute
+- [ledger-18](ledger-18-an-owners-vote-for-what-is-so.md) The repeat of `access guardians` opened a vote, which blocked new devices and a recovery
+- [ledger-19](ledger-19-one-motions-pause-for-another.md) The pause of one motion shortened another's delay, so an account could be taken almost at once
+- [ledger-20](ledger-20-a-pause-beside-a-key-that-has-left.md) A recovery can still be put off while the vote of a key that has left backs it
+- [ledger-21](ledger-21-what-the-price-of-wards-kept-out.md) The bound on wards held up a first halt, and their price silenced a frozen guardian
 - [load-1](load-1-live-connections-dropped.md) In an overload the library cut connections that were answering
 - [load-2](load-2-recruits-take-the-door.md) One steward with 64 prefixes took the door from every proxy
 - [load-3](load-3-repeats-shut-out.md) One co-op's flood shut out members whose first node was down
@@ -328,7 +360,11 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [load-10](load-10-the-runner-collapsed.md) In an overload the runner collapsed, and the nodes stood idle
 - [load-11](load-11-archives-went-unchecked.md) The runner did not look at its archives
 - [load-12](load-12-a-dawdler-holds-an-archive-back.md) A node that dawdled could hold an archive back for good
-- [load-13](load-13-a-return-into-an-overload.md) A node that returns into an overload does not catch up until it ends
+- [load-13](load-13-a-return-into-an-overload.md) A node that returned into an overload did not catch up until it ended
+- [load-14](load-14-a-few-members-spend-the-coops-budget.md) A few members could spend their co-op's whole budget
+- [load-15](load-15-a-steward-spends-the-coops-budget.md) A steward, or many members, can spend their own co-op's budget
+- [load-16](load-16-repeats-took-the-doors.md) In an overload repeats took the doors' time, and the oldest actions were given up
+- [load-17](load-17-a-liar-that-replays-for-ever.md) One liar could keep the network at three fifths of its capacity
 - [operate-1](operate-1-emptied-nodes-as-witnesses.md) Nodes on empty disks took each other's word, and the network went on from an old block
 - [operate-2](operate-2-a-lying-planner.md) A lying planner had honest operators sign receipts away
 - [operate-3](operate-3-a-replayed-offer.md) An offer from an earlier occasion passed for a node's last word
@@ -359,6 +395,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [operate-28](operate-28-a-rescue-as-root.md) `rescue` and `audit`, run as root, wrote in a service's data folder
 - [operate-29](operate-29-texts-of-posts-to-come.md) A copy of the founding state could bring texts for posts that were still to come
 - [operate-31](operate-31-root-makes-the-data-folder.md) `rescue`, run as root for a service that had lost its disk, locked the node out
+- [operate-32](operate-32-texts-in-a-rescues-lock.md) Erased texts stayed in the lock of a finished rescue
+- [operate-33](operate-33-root-starts-a-services-node.md) Root could still lock a service out, by starting its node once or giving it new keys
+- [operate-34](operate-34-a-port-that-does-not-exist.md) `coop init` and `roster move` took a port that does not exist
 - [order-1](order-1-a-rescue-misses-an-early-count.md) One more event in a liar's offer made a rescue lose a receipt
 - [order-2](order-2-a-hoard-beyond-a-sponsors-means.md) One liar of four stopped the network for good, with 700 empty events
 - [order-3](order-3-costly-items.md) One liar of four made every honest node run out of memory, and again after a restart
@@ -373,7 +412,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [order-12](order-12-a-hoard-behind-a-thin-uplink.md) Behind thin uplinks a hoard stopped the rounds for minutes
 - [order-13](order-13-a-forker-finds-no-forwardee.md) A node that had forked could not hand on its members' actions
 - [order-14](order-14-a-busy-node-is-taken-for-costly.md) Under an overload at one node, its peers took it for a liar
-- [order-15](order-15-well-signed-junk.md) At the peak, one liar's well signed junk makes the median wait nine times as long. Open
+- [order-15](order-15-well-signed-junk.md) At the peak, one liar's well signed junk made the median wait nine times as long
+- [order-16](order-16-a-stale-node-and-its-debtors.md) A node that had fallen behind would not build on its honest peers
+- [order-17](order-17-left-out-for-good.md) An honest node that was passed over for a second was left out for good
 - [promises-1](promises-1-old-posts-lost.md) Disks that were replaced as soon as a node said `serving` lost old posts, and the next erasure stopped the network
 - [promises-5](promises-5-answers-from-the-past.md) Emptied nodes said `serving`, and answered from the past
 - [promises-7](promises-7-far-archive.md) With an archive 30 ms away, no action of the last hours was found by its number
@@ -389,7 +430,15 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-9](rescue-9-a-node-that-missed-the-rescue.md) A node that missed a rescue, and whose log decided more than it saved, halted for good
 - [rescue-10](rescue-10-a-planner-leaves-out-a-text.md) A lying planner could still have a rescue throw away the text of a post
 - [rescue-11](rescue-11-the-leads-on-operating.md) The leads on restoring, rescue and the operator's tools, and what came of each
-- [rescue-12](rescue-12-emptied-behind-a-router.md) An emptied node that lacks one link does not come back. Open
+- [rescue-12](rescue-12-emptied-behind-a-router.md) An emptied node that lacked one link did not come back
+- [rescue-13](rescue-13-a-fast-clock-releases-locks.md) What a node had endorsed by a fast clock released a rescue's locks
+- [rescue-14](rescue-14-a-state-without-its-newest-page.md) A node that had a snapshot's state, but not the newest page of posts, could not take part in a rescue
+- [rescue-15](rescue-15-a-replaced-key-backs-a-hoard.md) A key that did not hold its seat could back a hoard
+- [rescue-16](rescue-16-a-damaged-note-of-ended-epochs.md) One flipped bit in a note kept a node from its seat
+- [rescue-17](rescue-17-an-old-ledger-beside-a-new-log.md) Nodes that had lost only their ledgers began an ended epoch again
+- [rescue-18](rescue-18-one-link-and-no-pulls.md) A node with one link left pulled no events, and the network stopped
+- [rescue-19](rescue-19-a-restart-with-one-link.md) A node that only dials out does not come back from a restart while it lacks a link and the network needs it. Open
+- [rescue-20](rescue-20-a-damaged-file-of-a-rescue.md) Damage to what a rescue keeps in the data folder was believed, or not named
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history
