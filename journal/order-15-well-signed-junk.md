@@ -1,4 +1,4 @@
-# order-15: at the peak, one liar's well signed junk made the median wait nine times as long
+# order-15: at the peak, one liar's well signed junk made the median wait nine times as long. Fixed for repeats; open for junk of which no two are alike
 
 Found by a tester. It is what was left of [order-3](order-3-costly-items.md).
 
@@ -18,8 +18,11 @@ it is held to a ration of checks, like a forger. No more can be so than can be l
 | Half the ration, and a third of the items where it was half. Kept | 1.9, 1.5 and 1.7 s under those seeds. With empty events it is 0.8, 1.2 and 0.8 |
 | A ration of 512 a second, and repeats counted against no credit | 1.7, 1.5 and 1.2 s. Not kept, since a busy honest node would too easily be caught |
 
-**Tests.** `JunkAtThePeakTest.receiptsGoOnMeanwhile` was the expected failure, and passes. `alsoIfNoTwoAreAlike` had 7.3 s before the fix; it runs with `-Dhoards=all`. `WastedItemsTest`, and `LedgerRulesTest.aRoundTellsHowMany...`.
+**Tests.** `JunkAtThePeakTest.receiptsGoOnMeanwhile` was the expected failure, and passes. `WastedItemsTest`, and `LedgerRulesTest.aRoundTellsHowMany...`.
 
-**What is left.** The first events of a flood, which make the nodes cut their windows. Then a ration of 2,048 items a second among four, half as much junk as a liar carries useful items, and as much as honest nodes waste. Junk that is handed to honest nodes to carry is limited only by their room for forwarded actions.
+**What is open.** If no two items are alike, only the ledger tells, a second or two later, and the median is 2.2 s in the test, and was 3.3 s with other such items. `alsoIfNoTwoAreAlike` is expected to fail. Its first form passed, since the stand-ins for its signatures were all equal, so that its items counted as repeats.
+And a liar that forwards junk to an honest node can have that one found wasteful.
+
+**What is left besides.** The first events of a flood, which make the nodes cut their windows. Then a ration of 2,048 items a second among four, half as much junk as a liar carries useful items, and as much as honest nodes waste. Junk that is handed to honest nodes to carry is limited only by their room for forwarded actions.
 
 **Cost.** One look-up for each item. An honest node that was handed much junk is passed over while its items wait for checks, and forwards meanwhile. The scenarios keep their limits.

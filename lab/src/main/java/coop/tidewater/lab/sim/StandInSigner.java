@@ -10,6 +10,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.roster.Roster;
@@ -79,8 +80,24 @@ record StandInSigner(Seat seat) implements Signer {
 
     static boolean verifies(Action action) {
         var signature = ByteBuffer.wrap(action.bytes(), action.bytes().length - Signature.BYTES, Signature.BYTES);
-        return signature.equals(
-                ByteBuffer.wrap(signature(tag(action.signer(), action.number())).bytes()));
+        long tag = tag(action.signer(), action.number());
+        return signature.equals(variant(tag, signature.getLong(signature.position() + Signature.BYTES / 2)));
+    }
+
+    /** Real signatures differ between actions of one number, and nodes tell repeats by them. These do only if they are made to. */
+    static Item withAnotherSignature(Action action, long serial) {
+        byte[] bytes = action.bytes().clone();
+        variant(tag(action.signer(), action.number()), serial * 0x9e3779b97f4a7c15L)
+                .get(bytes, bytes.length - Signature.BYTES, Signature.BYTES);
+        return new Item(bytes);
+    }
+
+    /** The usual one is number 0. The number is there twice, so that a changed bit still spoils the signature. */
+    private static ByteBuffer variant(long tag, long number) {
+        return ByteBuffer.allocate(Signature.BYTES)
+                .putLong(0, tag)
+                .putLong(Signature.BYTES / 2, number)
+                .putLong(Signature.BYTES / 2 + Long.BYTES, number);
     }
 
     @Override

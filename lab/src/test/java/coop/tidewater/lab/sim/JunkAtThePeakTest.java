@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One liar of four fills three events a round with one well signed payment. If they are empty, the median wait is 0.8 s. */
 class JunkAtThePeakTest {
@@ -29,37 +29,36 @@ class JunkAtThePeakTest {
     @Test
     @Tag("long")
     void receiptsGoOnMeanwhile() {
-        receiptsGoOn(() -> 1);
+        receiptsGoOn(() -> 0);
     }
 
     /** All have one number, which only the ledger can tell. */
     @Test
     @Tag("long")
-    @EnabledIfSystemProperty(
-            named = "hoards",
-            matches = "all",
-            disabledReason = "it is as long again: add -Dhoards=all")
+    @ExpectedToFail(
+            value = "order-15: seconds of junk come before the ledger tells it from actions",
+            withExceptions = AssertionError.class)
     void alsoIfNoTwoAreAlike() {
         receiptsGoOn(new AtomicLong()::incrementAndGet);
     }
 
-    private static void receiptsGoOn(LongSupplier amounts) {
+    private static void receiptsGoOn(LongSupplier serials) {
         Result result = new Script(4)
                 .atThePeak()
                 .withoutSuspension()
-                .during(3, 19, new SimFault.Lie(List.of(LIAR), liar -> new Repeater(liar, amounts)))
+                .during(3, 19, new SimFault.Lie(List.of(LIAR), liar -> new Repeater(liar, serials)))
                 .run(19);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.waits().millisAt(50)).isLessThan(2_000);
     }
 
-    private record Repeater(Insider self, LongSupplier amounts) implements Middleman {
+    private record Repeater(Insider self, LongSupplier serials) implements Middleman {
         private Payload junk() {
             var items = new ArrayList<Item>();
             for (int bytes = 0; ; ) {
-                Item item = StandInSigner.sign(self.network(), 0, 0, new Operation.Transfer(1, amounts.getAsLong()))
-                        .toItem();
+                Item item = StandInSigner.withAnotherSignature(
+                        StandInSigner.sign(self.network(), 0, 0, new Operation.Transfer(1, 1)), serials.getAsLong());
                 bytes += item.encodedBytes();
                 if (bytes > EventLimits.maxPayloadBytes(4)) {
                     return Payload.of(items);
