@@ -412,7 +412,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [order-12](order-12-a-hoard-behind-a-thin-uplink.md) Behind thin uplinks a hoard stopped the rounds for minutes
 - [order-13](order-13-a-forker-finds-no-forwardee.md) A node that had forked could not hand on its members' actions
 - [order-14](order-14-a-busy-node-is-taken-for-costly.md) Under an overload at one node, its peers took it for a liar
-- [order-15](order-15-well-signed-junk.md) At the peak, one liar's well signed junk made the median wait nine times as long
+- [order-15](order-15-well-signed-junk.md) At the peak, one liar's well signed junk made the median wait nine times as long. Fixed for repeats; open for junk of which no two are alike
 - [order-16](order-16-a-stale-node-and-its-debtors.md) A node that had fallen behind would not build on its honest peers
 - [order-17](order-17-left-out-for-good.md) An honest node that was passed over for a second was left out for good
 - [promises-1](promises-1-old-posts-lost.md) Disks that were replaced as soon as a node said `serving` lost old posts, and the next erasure stopped the network
@@ -439,6 +439,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-18](rescue-18-one-link-and-no-pulls.md) A node with one link left pulled no events, and the network stopped
 - [rescue-19](rescue-19-a-restart-with-one-link.md) A node that only dials out does not come back from a restart while it lacks a link and the network needs it. Open
 - [rescue-20](rescue-20-a-damaged-file-of-a-rescue.md) Damage to what a rescue keeps in the data folder was believed, or not named
+- [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that have lost only their ledgers answer from the past. Open
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history

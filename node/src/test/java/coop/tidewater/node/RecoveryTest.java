@@ -55,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real nodes, which take a snapshot every few blocks, lose their disks, their minds or their room. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -297,6 +298,38 @@ class RecoveryTest {
 
         network.start(0, 1);
         await(() -> inProcess.status().isBack());
+    }
+
+    @Test
+    @Tag("long")
+    @ExpectedToFail(value = "rescue-21: they take each other's word for block 0", withExceptions = AssertionError.class)
+    void nodesThatHaveLostOnlyTheirLedgersDoNotAnswerFromThePast() throws Exception {
+        network.start(0, 1, 2, 3);
+        payThrough(0);
+        // A start begins a new segment of the log, so that the first can be trimmed.
+        network.kill(0, 1, 2, 3);
+        network.start(0, 1, 2, 3);
+        List<Path> folders =
+                Stream.of(0, 1, 2).map(id -> network.node(id).data()).toList();
+        while (folders.stream().anyMatch(data -> Files.exists(data.resolve("events/000000000000.events")))) {
+            payThrough(0);
+        }
+        network.kill(0, 1, 2, 3);
+        for (Path data : folders) {
+            Files.move(data.resolve("ledger"), data.resolveSibling("lost"));
+        }
+
+        network.start(0, 1, 2);
+        network.insist(0, NodeClient::status).join();
+        for (int tries = 0; tries < 300; tries++) {
+            long balance = network.client(0)
+                    .read(new Query.OfAccount(TestNetwork.PAYEE), 0)
+                    .thenApply(reading -> reading.value().orElseThrow().balance())
+                    .exceptionally(_ -> payments)
+                    .join();
+            assertThat(balance).as("the payee's balance").isEqualTo(payments);
+            Thread.sleep(100);
+        }
     }
 
     @Test
