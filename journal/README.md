@@ -312,6 +312,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [door-16](door-16-outsiders.md) An operator could have every node call an outsider for ever
 - [door-20](door-20-strangers-hold-the-guides-places.md) Four strangers could keep a lost node from every guide
 - [door-30](door-30-handshakes-of-calls-that-have-ended.md) A stranger filled a node's heap through the peers' port
+- [door-31](door-31-a-closed-proof-before-catching-up.md) A node that was catching up gave a proof from its old state
 - [history-1](history-1-new-disks-have-no-lines.md) Disks that were replaced in turn took every statement off the nodes
 - [history-2](history-2-a-gap-and-then-new-disks.md) An archive with a gap stopped for good if all disks were replaced while it was away
 - [history-3](history-3-a-snapshot-hid-released-posts.md) A snapshot hid the released volumes of posts that a node still had

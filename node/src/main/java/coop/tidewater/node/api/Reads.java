@@ -27,6 +27,10 @@ final class Reads {
     static final Problem SKIPPED = new Problem(
             Code.OUTCOME_UNKNOWN, "its number is used, and this node skipped the blocks with the receipt; ask another");
 
+    /** A proof that an action is closed shows the account as it was, like any read. */
+    private static final Problem NOT_CURRENT =
+            new Problem(Code.OUTCOME_UNKNOWN, "this node is not serving; send the same bytes again, to any node");
+
     private static final ArchiveSource TOO_LATE = new ArchiveSource() {
         @Override
         public <T> T fromAny(String what, Function<ArchiveReader, T> readAndVerify) {
@@ -74,7 +78,8 @@ final class Reads {
         for (Ticket ticket : turn) {
             if (ticket.request() instanceof Request.Submit taken) {
                 Action action = Action.of(taken.action().bytes());
-                answerOrPassOn(ticket, isTooLateForArchives(ticket) ? concludeLate(ticket, action) : conclude(action));
+                Response word = isTooLateForArchives(ticket) ? concludeLate(ticket, action) : conclude(action);
+                answerOrPassOn(ticket, word instanceof Response.Closed && !status.isServing() ? NOT_CURRENT : word);
             } else if (!status.isServing() && !(ticket.request() instanceof Request.Status)) {
                 ticket.answer(notReady(status));
             } else if (HeldReads.positionNeeded(ticket) > position) {

@@ -244,6 +244,16 @@ class PendingActionsTest {
     }
 
     @Test
+    void norThatAnActionWhichItHasTakenIsClosed() throws Exception {
+        node.phase = NodeStatus.Phase.CATCHING_UP;
+        var loser = client.submit(Action.sign(node.network, 0, KEY, 0, new Operation.Transfer(1, 7)));
+        node.submitted.take();
+        node.order(List.of(node.payment(0)));
+
+        assertThat(failureOf(loser).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    }
+
+    @Test
     void aReadIsAtItsMinimumPositionOrIsRefused() {
         client.status().join();
         var tooFar = client.read(new Query.OfAccount(1), 2);
