@@ -416,6 +416,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [order-15](order-15-well-signed-junk.md) At the peak, one liar's well signed junk made the median wait nine times as long. Fixed for repeats; open for junk of which no two are alike
 - [order-16](order-16-a-stale-node-and-its-debtors.md) A node that had fallen behind would not build on its honest peers
 - [order-17](order-17-left-out-for-good.md) An honest node that was passed over for a second was left out for good
+- [order-18](order-18-a-forgery-too-long-for-its-evidence.md) One liar, with one item, halted every honest node for good
 - [promises-1](promises-1-old-posts-lost.md) Disks that were replaced as soon as a node said `serving` lost old posts, and the next erasure stopped the network
 - [promises-5](promises-5-answers-from-the-past.md) Emptied nodes said `serving`, and answered from the past
 - [promises-7](promises-7-far-archive.md) With an archive 30 ms away, no action of the last hours was found by its number

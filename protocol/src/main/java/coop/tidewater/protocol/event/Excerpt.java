@@ -12,6 +12,9 @@ import java.util.List;
  * @param wasWholePost the payload has a post with its text, and this is its bare form
  */
 public record Excerpt(int index, int leaves, List<Hash> path, boolean wasWholePost, Item item) {
+    /** The bare form is the longer one if the salt and text are shorter than their hash, and a forger can fill the rest of an item. */
+    private static final int MAX_ITEM_BYTES = Item.MAX_BYTES + Hash.BYTES;
+
     public boolean isOf(Hash payloadHash) {
         var leaf = new Encoder(item.encodedBytes());
         item.encode(leaf);
@@ -32,7 +35,7 @@ public record Excerpt(int index, int leaves, List<Hash> path, boolean wasWholePo
                 in.varint(Payload.MAX_BYTES),
                 in.list(Integer.SIZE, Hash::decode),
                 in.flag(),
-                Item.decode(in));
+                new Item(in.bytes(MAX_ITEM_BYTES)));
     }
 
     public void encode(Encoder out) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
@@ -11,6 +12,8 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.wire.Decoder;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -49,9 +52,7 @@ class PayloadTest {
     @Test
     void aPostIsShownBareAndConvictsOnlyIfItIsForged() {
         SigningKey key = SigningKey.generate();
-        var roster = new Roster(
-                0,
-                List.of(new Seat(0, key.publicKey(), BlsSecretKey.generate().publicKey(), key.publicKey(), "node:1")));
+        Roster roster = rosterOf(key);
         Action post = Action.sign(Hash.ZERO, 300, key, 1L << 40, 77_000, Operation.Publish.of(200, new byte[500]));
         byte[] misSigned = post.bytes().clone();
         misSigned[misSigned.length - 9] ^= 1;
@@ -87,6 +88,31 @@ class PayloadTest {
                 assertThat(payload.excerpt(0).isOf(payload.hash())).isTrue();
             }
         }
+    }
+
+    /** Its signer is one very long number, and its text one byte. So its bare form, with a hash, is longer than any item. */
+    @Test
+    void aBlockCanHoldTheLongestForgeryInTheShapeOfAPost() {
+        SigningKey key = SigningKey.generate();
+        var bytes = new byte[Item.MAX_BYTES];
+        byte[] numberToFlag = {1, 0, 9, 0, 1, 1};
+        int numberAt = bytes.length - Signature.BYTES - 1 - Post.SALT_BYTES - numberToFlag.length;
+        bytes[0] = Action.VERSION;
+        Arrays.fill(bytes, 5, numberAt - key.publicKey().bytes().length - 1, (byte) 0x80);
+        System.arraycopy(numberToFlag, 0, bytes, numberAt, numberToFlag.length);
+        Payload payload = Payload.of(List.of(new Item(bytes)));
+        var forgery = new Evidence.Forgery(eventOf(payload, key), payload.excerpt(0));
+
+        BlockBody read = Decoder.whole(new BlockBody(List.of(forgery), List.of()).bytes(), BlockBody::decode);
+
+        assertThat(forgery.excerpt().item().bytes()).hasSizeGreaterThan(Item.MAX_BYTES);
+        assertThat(read.evidence()).singleElement().matches(lie -> lie.holds(Hash.ZERO, rosterOf(key)));
+    }
+
+    private static Roster rosterOf(SigningKey key) {
+        return new Roster(
+                0,
+                List.of(new Seat(0, key.publicKey(), BlsSecretKey.generate().publicKey(), key.publicKey(), "node:1")));
     }
 
     private static SignedHeader eventOf(Payload payload, SigningKey key) {
