@@ -214,6 +214,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [archive-12](archive-12-blamed-for-an-erasure.md) A node that stood still blamed an honest archive for an erasure
 - [archive-13](archive-13-an-unsynced-deletion.md) A loss of power could bring back what an archive had deleted
 - [archive-14](archive-14-zeros-for-a-failed-read.md) The first fix of archive-9 destroyed blocks whose reads failed for a while
+- [archive-15](archive-15-unreadable-roots.md) An unreadable file of a volume's roots stopped an archive's attestations for good
 - [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
 - [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
 - [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.protocol.state.Change;
@@ -17,8 +18,10 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.DefaultLocale;
@@ -51,6 +54,49 @@ class ArchiveStoresTest extends WithAnArchive {
 
             assertThat(folder.resolve(name)).hasBinaryContent(whole);
         }
+    }
+
+    @Test
+    @Tag("long")
+    void rootsThatCannotBeReadAreWrittenAnewUnlessAPageNeedsThem() throws IOException {
+        start(ScriptedNode.keepingLittleOf(1 << Post.VOLUME_LEVELS));
+        passTo(Segment.BLOCKS);
+        Archiver archiver = caughtUp();
+        String roots = ArchivedPosts.rootsName(0);
+        byte[] whole = archive.bytesOf(roots);
+
+        failReadsUntilWritten(roots, Integer.MAX_VALUE);
+        assertTimeoutPreemptively(Duration.ofSeconds(60), () -> archiver.scrub(0));
+        assertThat(archive.bytesOf(roots)).isEqualTo(whole);
+        assertThat(archiver.held().pages()).isEqualTo(Post.PAGES_PER_VOLUME);
+
+        // Nobody else has these two, and nothing but the stored roots proves what is left of them.
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        List<String> neighbours = List.of(ArchivedPosts.pageName(2), ArchivedPosts.pageName(3));
+        neighbours.forEach(archive::flip);
+        failReadsUntilWritten(roots, 1);
+        archiver.scrub(0);
+        assertThat(archive.bytesOf(roots)).isEqualTo(whole);
+
+        neighbours.forEach(archive::delete);
+        failReadsUntilWritten(roots, Integer.MAX_VALUE);
+        assertTimeoutPreemptively(Duration.ofSeconds(60), () -> archiver.scrub(0));
+        assertThat(audit().leftOut().pages()).hasToString("2 to 3");
+    }
+
+    private void failReadsUntilWritten(String object, int mostTimes) {
+        var left = new AtomicInteger(mostTimes);
+        archive.onRead = name -> {
+            if (name.equals(object) && left.getAndDecrement() > 0) {
+                throw new UnreadableException("cannot read " + name, new IOException("Input/output error"));
+            }
+        };
+        archive.onWrite = name -> {
+            if (name.equals(object)) {
+                left.set(0);
+            }
+        };
     }
 
     /** In this language numbers are written with other digits. */

@@ -108,6 +108,19 @@ final class ScriptedNode implements Host, AutoCloseable {
         return new ScriptedNode(8, Optional.empty(), ApiBudget.withAnyUplink(), new Cadence(1, 1, 1, 1), 0);
     }
 
+    /** The same, and it was founded with so many posts. */
+    static ScriptedNode keepingLittleOf(int posts) throws IOException {
+        return new ScriptedNode(
+                8,
+                posts,
+                Optional.empty(),
+                ApiBudget.withAnyUplink(),
+                new Cadence(1, 1, 1, 1),
+                0,
+                new MemoryStore(),
+                Runnable::run);
+    }
+
     private ScriptedNode(
             int members, Optional<NodeConfig.Tls> tls, ApiBudget budget, Cadence cadence, long historyBytes)
             throws IOException {
@@ -123,12 +136,25 @@ final class ScriptedNode implements Host, AutoCloseable {
             Store store,
             Executor diskThread)
             throws IOException {
+        this(members, 1, tls, budget, cadence, historyBytes, store, diskThread);
+    }
+
+    private ScriptedNode(
+            int members,
+            int posts,
+            Optional<NodeConfig.Tls> tls,
+            ApiBudget budget,
+            Cadence cadence,
+            long historyBytes,
+            Store store,
+            Executor diskThread)
+            throws IOException {
         this.signatures = pool;
         this.members = members;
         try (Founding founding = Founding.inStore(store, timeMillis)) {
             IntStream.range(0, members).forEach(_ -> founding.addAccount(Account.member(KEY.publicKey(), 0, BALANCE)));
             founding.grant(0, founding.addSpace("square", true), Role.ADMIN);
-            founding.addPost(SQUARE, 0, "first".getBytes(UTF_8));
+            IntStream.range(0, posts).forEach(_ -> founding.addPost(SQUARE, 0, "first".getBytes(UTF_8)));
             var roster = new Roster(
                     0,
                     IntStream.range(0, 4).mapToObj(id -> candidate(id).seat()).toList());
