@@ -8,7 +8,7 @@ const isSeated = (id, { seats }) => seats.some((seat) => seat.id === id);
 const holdsSeat = (candidate, { seats }) => seats.some(({ nodeKey }) => candidate.includes(nodeKey, 'hex'));
 
 /** The checker holds a node that starts on an old or empty disk to all that the clients had seen when it went down. */
-async function startAfresh(machine, { recorder }, spoil, ...flags) {
+export async function startAfresh(machine, { recorder }, spoil, ...flags) {
   await machine.kill();
   const { position } = recorder.client.highest;
   await spoil();
