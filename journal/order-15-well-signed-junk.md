@@ -18,7 +18,7 @@ it is held to a ration of checks, like a forger. No more can be so than can be l
 | Half the ration, and a third of the items where it was half. Kept | 1.9, 1.5 and 1.7 s under those seeds. With empty events it is 0.8, 1.2 and 0.8 |
 | A ration of 512 a second, and repeats counted against no credit | 1.7, 1.5 and 1.2 s. Not kept, since a busy honest node would too easily be caught |
 
-**Tests.** `JunkAtThePeakTest.receiptsGoOnMeanwhile` was the expected failure, and passes. `WastedItemsTest`, and `LedgerRulesTest.aRoundTellsHowMany...`.
+**Tests.** `JunkAtThePeakTest.receiptsGoOnMeanwhile` was the expected failure, and passes. `WastedItemsTest`, `VouchingTest` with the mutant `wasteful-creators-built-on`, and `LedgerRulesTest.aRoundTellsHowMany...`.
 
 **What is open.** If no two items are alike, only the ledger tells, a second or two later, and the median is 2.2 s in the test, and was 3.3 s with other such items. `alsoIfNoTwoAreAlike` is expected to fail. Its first form passed, since the stand-ins for its signatures were all equal, so that its items counted as repeats.
 And a liar that forwards junk to an honest node can have that one found wasteful.

@@ -8,4 +8,5 @@ Found by a tester, in the attempt at [order-11](order-11-a-side-branch-starves-a
 
 **The fix.** That attempt was undone, so order-11 is open as before.
 
-**Test.** None is kept: the rule is gone, and the case needs 100 nodes. Run again, it has all six built on once more.
+**Test.** `PassedOverForAWhileTest` fails with that attempt put back, and passes without it. It has seven nodes, of which a busy one's events are lost for 3 s, and which that attempt left out until its payloads were pruned.
+To be left out for good takes about 100 nodes, which is too slow to keep. Among 100, with one node's events lost for 2 s, the same test failed and passed in the same way. The first case, run again, has all six built on once more.

@@ -19,7 +19,7 @@ takes a minute of a core, all in front of the ledger.
 
 **Its fix.** A node counts each creator's items that are neither checked, vouched for nor applied. While those are over 4,096, and four times what is usual besides, it does not build on that creator, unless the round is stuck, and checks
 only 4,096 of them a second. Shunning a convicted forger would not have done: good signatures on junk convict nobody.
-`CostlyItemsDelayTest` had a median wait of 9 s, and has 0.37 s, as with a liar that sends no items. It fails with the mutant `costly-creators-built-on`.
+`CostlyItemsDelayTest` had a median wait of 9 s, and has 0.37 s, as with a liar that sends no items. It fails only if the limit of [order-15](order-15-well-signed-junk.md) is taken out too, so `VouchingTest` shows this one alone, with the mutant `costly-creators-built-on`.
 A second liar could still build on the first, and the median among seven was then 7 s. So a costly creator's further items need a sponsor, who loses standing by that. `alsoIfASecondLiarBuildsOnTheFirst` failed before, and now has 0.55 s.
 
 **The script again,** before that last step. In all four modes every payment had its receipt, in 2 to 6 s with the command's own start, on a very busy machine. But its liar shuts itself out with its first event that is dropped. One that begins a new chain in each round

@@ -1,0 +1,80 @@
+package coop.tidewater.replica.verify;
+
+import static coop.tidewater.replica.Tuning.UNCHECKED_ITEMS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.dag.Tips;
+import coop.tidewater.replica.host.Durability;
+import coop.tidewater.replica.host.Pace;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** The two limits on a creator's items that wait for a check, each by itself. In a flood either soon makes up for the other. */
+class VouchingTest {
+    private static final int CREATOR = 3;
+    private static final Hash NONE = Hash.ZERO;
+    private static final BlockHeader FIRST =
+            new BlockHeader(0, 0, 0, 0, 0, 0, NONE, NONE, NONE, NONE, NONE, Optional.empty());
+
+    private final TestNode node = new TestNode(4);
+    private final Pace pace = Pace.standard(4);
+    private final Hashgraph graph = new Hashgraph(4, Rules.standard(4));
+    private final Tips tips = new Tips(node.roster, pace, 0, graph, node.reputation, node);
+    private final Certifier certifier = new Certifier(
+            TestNode.ALL_SIGNATURES_HOLD,
+            new Durability(node.effects),
+            node.peers,
+            node.effects,
+            node,
+            node.counters,
+            FIRST,
+            node.roster);
+    private final Vouching vouching =
+            new Vouching(node.roster, pace, graph, tips, certifier, node.peers, node.effects, node, node.counters);
+
+    @Test
+    void aCreatorIsNotBuiltOnWhileTooManyOfItsItemsWait() {
+        Event flood = admit(UNCHECKED_ITEMS + 1);
+        assertThat(tips.mayChoose(CREATOR)).isFalse();
+
+        vouching.foundGood(flood.ref());
+        assertThat(tips.mayChoose(CREATOR)).isTrue();
+    }
+
+    @Test
+    void fewerMayWaitOnceItsItemsHaveTakenNoPositions() {
+        admit(UNCHECKED_ITEMS);
+        assertThat(tips.mayChoose(CREATOR)).isTrue();
+
+        vouching.applied(List.of(eventOf(2 * UNCHECKED_ITEMS)), List.of(0));
+        vouching.sweep();
+        assertThat(tips.mayChoose(CREATOR)).isFalse();
+    }
+
+    private Event admit(int items) {
+        Event event = eventOf(items);
+        graph.add(event);
+        vouching.admitted(event, 0);
+        vouching.sweep();
+        return event;
+    }
+
+    private static Event eventOf(int items) {
+        var blank = new byte[Signature.BYTES];
+        Payload payload = Payload.of(Collections.nCopies(items, new Item(blank)));
+        return Event.create(NONE, 0, new Slot(CREATOR, 0, 0), List.of(), 0, payload, _ -> Signature.of(blank));
+    }
+}
