@@ -6,7 +6,7 @@ Found by a tester, in the fix of clients-75, on real nodes.
 
 **Cause.** The page looked for an equal payment only before it signed, and signing waits for a node.
 
-**Fix.** It looks again before it stores the action, under a lock that all tabs share. A page that is served without HTTPS has no locks, so there two tabs can still pass in the same few milliseconds.
+**Fix.** It looks again before it stores the action, under a lock that all tabs share. A page that is served without HTTPS has no locks, so there two tabs could still pass in the same few milliseconds: that is clients-95.
 
 **Test.** The first case of `tabs.test.ts`.
 Seen to fail before the fix. In the tester's script that case now pays once; its control then stops, at the confirmation that is still open.

@@ -1,6 +1,6 @@
 /** A tab that was left open with an earlier key must spoil nothing of the key that has taken its place. */
-import { expect } from "@playwright/test";
-import { Action, actionId, toHex } from "../src/index.ts";
+import { expect, type Page } from "@playwright/test";
+import { Action, actionId, queries, toHex } from "../src/index.ts";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
 
@@ -26,6 +26,72 @@ test("a tab that hangs while it signs does not pay what another has paid meanwhi
   wake();
 
   await expect(page.getByRole("alert")).toContainText("the very same");
+});
+
+/** Holds the tab's questions back until the function that it gives is called. */
+async function hang(tab: Page): Promise<() => void> {
+  let wake = () => {};
+  const woken = new Promise<void>((resolve) => {
+    wake = resolve;
+  });
+  await tab.route(/v1\/batch/, (route) => woken.then(() => route.continue()));
+  return wake;
+}
+
+test("nor do two tabs without locks that look for an equal payment at one moment", async ({ browser, network }) => {
+  const { page } = await Person.arrive(browser, network, { key: "alice", serviceWorkers: "block" });
+  // As on a page that is served without HTTPS. Each look at the payments that were made can be held up.
+  await page.context().addInitScript(`
+    delete Navigator.prototype.locks;
+    window.looks = 0;
+    const get = IDBObjectStore.prototype.get;
+    IDBObjectStore.prototype.get = function (key) {
+      if (this.transaction.db.name === "commons-files") looks++;
+      return get.call(this, key);
+    };`);
+  const tabs = [page, await page.context().newPage()] as const;
+  const looksOf = (tab: Page) => tab.evaluate<number>("looks");
+  const beginToPay = async (tab: Page, credits: string) => {
+    await tab.getByLabel("To account").fill("1-95");
+    await tab.getByLabel("Credits", { exact: true }).fill(credits);
+    await tab.getByRole("button", { name: "Review" }).click();
+    await expect(tab.getByRole("button", { name: "Pay now" })).toBeVisible();
+    const [wake, before] = [await hang(tab), await looksOf(tab)];
+    await tab.getByRole("button", { name: "Pay now" }).click();
+    await expect.poll(() => looksOf(tab)).toBe(before + 1);
+    return wake;
+  };
+  await page.reload();
+  await tabs[1].goto(page.url());
+
+  // A tab that has signed in vain is a number ahead. With one number, the ledger would take only one of the two.
+  const wakeLate = await beginToPay(page, "1");
+  (await beginToPay(tabs[1], "1"))();
+  await expect(tabs[1].getByRole("log")).toContainText("Saved");
+  await tabs[1].getByRole("log").getByRole("button", { name: "Close" }).click();
+  wakeLate();
+  await expect(page.getByRole("alert")).toContainText("the very same");
+  await page.getByRole("button", { name: "Cancel" }).click();
+
+  const wakes = [await beginToPay(page, "10"), await beginToPay(tabs[1], "10")];
+  await page.evaluate(`new Promise((held) => {
+    indexedDB.open("commons-files").onsuccess = ({ target }) => {
+      const store = target.result.transaction("facts", "readwrite").objectStore("facts");
+      const hold = () => { held(); if (!window.isLetGo) store.count().onsuccess = hold; };
+      store.count().onsuccess = hold;
+    };
+  })`);
+  for (const [index, tab] of tabs.entries()) {
+    const before = await looksOf(tab);
+    wakes[index]?.();
+    await expect.poll(() => looksOf(tab)).toBe(before + 1);
+  }
+  await page.evaluate("window.isLetGo = true");
+
+  for (const tab of tabs) await expect(tab.getByText(/Saved|the very same/).first()).toBeVisible();
+  const balance = async () => (await network.member("alice").client.read(queries.account(0n))).value?.balance;
+  await expect.poll(balance).toBe(989n);
+  expect(await Promise.all(tabs.map((tab) => tab.getByRole("alert").count()))).toContain(1);
 });
 
 test("a tab that was left open does not throw away a key that it has never seen", async ({ browser, network }) => {
