@@ -6,7 +6,7 @@ Found by a review, as a lead.
 
 **Cause.** A mandate that has ended leaves no trace but its lines.
 
-**Fix.** Before they begin with this month by default, the command and the page look through the month's lines for a payment to that account under that name, and refuse if there is one. `--from` overrides that. The ledger's rule is as it was, so a program that signs its own grant must look for itself.
+**Fix.** Before they begin with this month by default, the command and the page look through the month's lines for a payment to that account under that name, and refuse if there is one. `--from` overrides that. The ledger's rule is as it was, so a program that signs its own grant must look for itself. Since clients-96 the ledger refuses it, with any `--from`.
 
 **Test.** `RepeatsTest.aRentThatIsSetUpAgainIsNotCollectedTwiceInOneMonth`; `web/browser/treasury.test.ts`.
 

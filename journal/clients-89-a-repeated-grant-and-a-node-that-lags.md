@@ -11,4 +11,4 @@ Found by a tester, in the fix of clients-79, on real nodes. Twins: clients-50, c
 **Test.** `RepeatsTest.norByARepeatThatFirstAsksANodeWhichLags`.
 Seen to fail before the fix.
 
-**Cost.** An officer's repeat that finishes a vote which has no quorum yet says so, and exits with 1. A command with no earlier action in its folder still checks by one read, which may be up to 30 s old.
+**Cost.** An officer's repeat that finishes a vote which has no quorum yet says so, and exits with 1. A command with no earlier action in its folder still checks by one read, which may be up to 30 s old: that is clients-96.

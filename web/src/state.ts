@@ -96,15 +96,16 @@ const Membership: Codec<{ readonly space: bigint; readonly role: Role; readonly 
 const AccountFields = record({
   key: Key,
   coop: varint,
-  flags: where(varint, (flags) => flags < 16n, "an account has an unknown flag"),
+  flags: where(varint, (flags) => flags < 32n, "an account has an unknown flag"),
   balance: varint,
   used: Used,
   roles: list(Membership),
   usage: Usage,
   lines: LineChain,
 });
-const [STEWARD, FROZEN, EXTENDED, GUARDS] = [1n, 2n, 4n, 8n];
+const [STEWARD, FROZEN, EXTENDED, GUARDS, HAS_PAID_MONTHLY] = [1n, 2n, 4n, 8n, 16n];
 const Wards = list(varint);
+const Collected = record({ month: varint, marks: list(varint) });
 
 /** `key` is only its first. `accessOf` says who may act for it. */
 export interface Account extends Omit<Decoded<typeof AccountFields>, "flags"> {
@@ -113,6 +114,8 @@ export interface Account extends Omit<Decoded<typeof AccountFields>, "flags"> {
   readonly extension?: Extension;
   /** The accounts on which it may still back a motion as a guardian. */
   readonly wards?: readonly bigint[];
+  /** The standing payments that it has made, in the last month in which it made any. */
+  readonly collected?: Decoded<typeof Collected>;
 }
 
 export const Account: Codec<Account> = {
@@ -120,15 +123,17 @@ export const Account: Codec<Account> = {
     const { flags, ...fields } = AccountFields.read(reader);
     const account = { ...fields, steward: (flags & STEWARD) > 0n, frozen: (flags & FROZEN) > 0n };
     const extended = flags & EXTENDED ? { ...account, extension: Extension.read(reader) } : account;
-    return flags & GUARDS ? { ...extended, wards: Wards.read(reader) } : extended;
+    const guarding = flags & GUARDS ? { ...extended, wards: Wards.read(reader) } : extended;
+    return flags & HAS_PAID_MONTHLY ? { ...guarding, collected: Collected.read(reader) } : guarding;
   },
-  encode({ steward, frozen, extension, wards, ...fields }) {
+  encode({ steward, frozen, extension, wards, collected, ...fields }) {
     const flags =
-      (steward ? STEWARD : 0n) | (frozen ? FROZEN : 0n) | (extension ? EXTENDED : 0n) | (wards ? GUARDS : 0n);
+      (steward ? STEWARD : 0n) | (frozen ? FROZEN : 0n) | (extension ? EXTENDED : 0n) | (wards ? GUARDS : 0n) | (collected ? HAS_PAID_MONTHLY : 0n);
     return concat(
       AccountFields.encode({ ...fields, flags }),
       ...(extension ? [Extension.encode(extension)] : []),
       ...(wards ? [Wards.encode(wards)] : []),
+      ...(collected ? [Collected.encode(collected)] : []),
     );
   },
 };

@@ -115,6 +115,7 @@ function smallState(roster: Roster): Record<ArrayName, Uint8Array[]> {
       mandates: [{ kind: "monthly", key: KEY.publicKey, name: "Rent", recipient: 2n, amount: 450n, nextMonth: 684n }],
     },
     wards: [3n, 300n],
+    collected: { month: 683n, marks: [5n, 0xffffffn] },
   } as const;
   const post = { space: 0n, author: 0n, time: TIME };
   const operators = roster.seats.map(({ id }) => ({

@@ -164,7 +164,8 @@ const access = (r) => ({
 function account(r) {
   const [key, coop, flags] = [r.hex(), r.varint(), r.octet()];
   const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
-  return { ...fields, access: flags & 4 ? access(r) : null, wards: flags & 8 ? r.list(() => r.varint()) : [] };
+  return { ...fields, access: flags & 4 ? access(r) : null, wards: flags & 8 ? r.list(() => r.varint()) : [],
+    collected: flags & 16 ? { month: r.varint(), marks: r.list(() => r.varint()) } : null };
 }
 
 const listing = (r) => ({ account: r.varint(), moderator: r.varint(), isBan: r.flag() });

@@ -56,14 +56,14 @@ final class MandateCommands {
                 Mandate.Monthly.number(firstMonth(voting, Optional.ofNullable(from), normal, payee, session)))));
     }
 
-    /** A mandate that has ended, as with a change of key, leaves no trace but its lines. A new one would collect that month again. */
+    /** The ledger refuses a mandate for a month that an ended one has paid. This finds that out before a vote, and says why. */
     private static YearMonth firstMonth(
             Voting voting, Optional<YearMonth> from, String name, long payee, Session session) {
         long payer = voting.ward();
         Reading<Account> present = session.read(new Query.OfAccount(payer));
         YearMonth month = YearMonth.from(
                 Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
-        if (from.filter(named -> !named.isBefore(month)).isPresent()) {
+        if (from.filter(named -> named.isAfter(month)).isPresent()) {
             return from.get();
         }
         boolean stands = present.value()
@@ -83,7 +83,7 @@ final class MandateCommands {
                         && line.reference().equals(name))) {
             throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
                     + Words.harmless(name) + "\" in " + month + " already. Add --from " + month.plusMonths(1)
-                    + ", or --from " + month + " to pay for this month once more");
+                    + ". To pay for this month once more, use 'commons pay'");
         }
         return from.orElse(month);
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -421,6 +422,36 @@ class RepeatsTest {
                     .contains("has ended");
         }
         assertThat(network.fails(grant)).contains("--from");
+    }
+
+    @Test
+    void norThroughANodeThatHasNotSeenWhatAnotherFolderDid() throws IOException, InterruptedException {
+        network.skipToNextMonth();
+        var payer = new Query.OfAccount(0);
+        var oldAnswers = new ArrayList<byte[]>();
+        for (int tag = 0; tag < 10; tag++) {
+            oldAnswers.add(network.ask(new Request.Tagged(tag, new Request.Read(payer, 0))));
+        }
+        var elsewhere = new Wallet(network.folder.resolve("elsewhere"));
+        elsewhere.save(network.wallet().network());
+        elsewhere.link(network.wallet().key("alice"), 0);
+        for (String command : List.of("mandate monthly Rent 1-95 300", "mandate collect alice", "mandate cancel Rent")) {
+            new Terminal(network.folder)
+                    .succeeds("elsewhere", command + " --as alice --node " + network.config().api());
+        }
+
+        // It catches up after the check of the month, and before the command asks for a number.
+        var reads = new AtomicInteger();
+        try (var lagging = new FalseNode(asked -> asked.request() instanceof Request.Read read
+                        && read.query().equals(payer)
+                        && reads.incrementAndGet() <= 2
+                ? oldAnswers.get((int) asked.tag())
+                : network.ask(asked))) {
+            assertThat(network.fails("mandate monthly Rent bob 300 --as alice --timeout 120 --node " + lagging.listen()))
+                    .contains("not due in this month");
+        }
+        network.succeeds("mandate collect alice --as bob");
+        assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }
 
     @Test

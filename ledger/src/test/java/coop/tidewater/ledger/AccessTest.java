@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -249,6 +250,40 @@ class AccessTest {
         passUntil("1970-06-01T00:00:00Z");
         assertThat(trustee(LANDLORD, RENT)).contains(Verdict.NO_MANDATE);
         assertThat(account().balance()).isEqualTo(Town.BALANCE - 90);
+    }
+
+    @Test
+    void aMonthStaysPaidWhenItsMandateEnds() {
+        own(PHONE, vote(new Motion.Grant(rent(PHONE))));
+        trustee(LANDLORD, RENT);
+        own(PHONE, new Operation.RotateKey(NewKey.forRotation(FRESH, OWNER)));
+
+        assertThat(own(FRESH, vote(new Motion.Grant(rent(FRESH))))).contains(Verdict.NOT_DUE);
+
+        for (Mandate other : List.of(
+                new Mandate.Monthly(FRESH.publicKey(), "gas", LANDLORD, 30, 0),
+                new Mandate.Monthly(FRESH.publicKey(), "rent", 8, 30, 0),
+                new Mandate.Monthly(FRESH.publicKey(), "rent", LANDLORD, 30, 1))) {
+            assertThat(own(FRESH, vote(new Motion.Grant(other)))).contains(Verdict.DONE);
+            own(FRESH, vote(new Motion.Cancel(other.name())));
+        }
+        passUntil("1970-02-01T00:00:00Z");
+        assertThat(own(FRESH, vote(new Motion.Grant(rent(FRESH))))).contains(Verdict.DONE);
+        assertThat(trustee(LANDLORD, RENT)).contains(Verdict.DONE);
+    }
+
+    @Test
+    void howeverManyOthersWerePaidInIt() {
+        own(PHONE, vote(new Motion.Grant(rent(PHONE))));
+        for (int count = 0; count < Access.MAX_MANDATES; count++) {
+            own(PHONE, vote(new Motion.Grant(new Mandate.Monthly(PHONE.publicKey(), "fee " + count, 8, 1, 0))));
+            assertThat(trustee(8, new Operation.Collect(OWNER, "fee " + count, 8, 1))).contains(Verdict.DONE);
+            own(PHONE, vote(new Motion.Cancel("fee " + count)));
+        }
+        assertThat(trustee(LANDLORD, RENT)).contains(Verdict.DONE);
+        own(PHONE, vote(new Motion.Cancel("rent")));
+
+        assertThat(own(PHONE, vote(new Motion.Grant(rent(PHONE))))).contains(Verdict.NOT_DUE);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.state;
 
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.statement.LineChain;
@@ -29,7 +30,8 @@ public record Account(
         Usage usage,
         LineChain lines,
         Optional<Access> extended,
-        List<Long> wards)
+        List<Long> wards,
+        Collected collected)
         implements StateRecord {
     public static final int MAX_WARDS_OF_KEY = 32;
     /** A share for each key, and one for all that have left. */
@@ -39,6 +41,7 @@ public record Account(
     private static final int FROZEN = 2;
     private static final int EXTENDED = 4;
     private static final int GUARDS = 8;
+    private static final int HAS_PAID_MONTHLY = 16;
 
     public static Account member(PublicKey key, int coop, long balance) {
         return new Account(
@@ -52,7 +55,8 @@ public record Account(
                 Usage.NONE,
                 LineChain.EMPTY,
                 Optional.empty(),
-                List.of());
+                List.of(),
+ Collected.NONE);
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
@@ -67,7 +71,8 @@ public record Account(
                 Usage.NONE,
                 LineChain.EMPTY,
                 Optional.empty(),
-                List.of());
+                List.of(),
+ Collected.NONE);
     }
 
     public Optional<Role> roleIn(long space) {
@@ -89,45 +94,49 @@ public record Account(
     public Account withAccess(Access access) {
         Optional<Access> kept = access.isPlain() ? Optional.empty() : Optional.of(access);
         return new Account(
-                access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, lines, kept, wards);
+                access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, lines, kept, wards, collected);
     }
 
     public Account withWards(List<Long> newWards) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, usage, lines, extended, newWards);
+        return new Account(key, coop, steward, frozen, balance, used, roles, usage, lines, extended, newWards, collected);
+    }
+
+    public Account withCollected(Collected newCollected) {
+        return new Account(key, coop, steward, frozen, balance, used, roles, usage, lines, extended, wards, newCollected);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended, wards);
+        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended, wards, collected);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended, wards);
+        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended, wards, collected);
     }
 
     public Account withUsed(UsedNumbers newUsed) {
-        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended, wards);
+        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended, wards, collected);
     }
 
     public Account withUsage(Usage newUsage) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended, wards);
+        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended, wards, collected);
     }
 
     public Account withLines(LineChain newLines) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, usage, newLines, extended, wards);
+        return new Account(key, coop, steward, frozen, balance, used, roles, usage, newLines, extended, wards, collected);
     }
 
     public Account dismissed() {
-        return new Account(key, coop, false, frozen, balance, used, roles, usage, lines, extended, wards);
+        return new Account(key, coop, false, frozen, balance, used, roles, usage, lines, extended, wards, collected);
     }
 
     public Account withFrozen(boolean isFrozen) {
-        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended, wards);
+        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended, wards, collected);
     }
 
     public static Account decode(Decoder in) {
         PublicKey key = PublicKey.decode(in);
         int coop = in.varint(Integer.MAX_VALUE);
-        int flags = in.varint(STEWARD | FROZEN | EXTENDED | GUARDS);
+        int flags = in.varint(STEWARD | FROZEN | EXTENDED | GUARDS | HAS_PAID_MONTHLY);
         return new Account(
                 key,
                 coop,
@@ -139,7 +148,8 @@ public record Account(
                 Usage.decode(in),
                 LineChain.decode(in),
                 (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty(),
-                (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of());
+                (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of(),
+ (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE);
     }
 
     @Override
@@ -148,7 +158,8 @@ public record Account(
         int flags = (steward ? STEWARD : 0)
                 | (frozen ? FROZEN : 0)
                 | (extended.isPresent() ? EXTENDED : 0)
-                | (wards.isEmpty() ? 0 : GUARDS);
+                | (wards.isEmpty() ? 0 : GUARDS)
+ | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY);
         used.encode(out.varint(coop).octet(flags).varint(balance));
         roles.encode(out);
         usage.encode(out);
@@ -158,6 +169,9 @@ public record Account(
         }
         if (!wards.isEmpty()) {
             out.list(wards, (ward, into) -> into.varint(ward));
+        }
+        if (!collected.marks().isEmpty()) {
+            collected.encode(out);
         }
     }
 }
