@@ -354,7 +354,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [ledger-17](ledger-17-votes-that-count-many-wards.md) One guardian's votes stopped everybody's receipts for over a minute
 - [ledger-18](ledger-18-an-owners-vote-for-what-is-so.md) The repeat of `access guardians` opened a vote, which blocked new devices and a recovery
 - [ledger-19](ledger-19-one-motions-pause-for-another.md) The pause of one motion shortened another's delay, so an account could be taken almost at once
-- [ledger-20](ledger-20-a-pause-beside-a-key-that-has-left.md) A recovery can still be put off while the vote of a key that has left backs it
+- [ledger-20](ledger-20-a-pause-beside-a-key-that-has-left.md) A recovery could still be put off while the vote of a key that had left backed it
 - [ledger-21](ledger-21-what-the-price-of-wards-kept-out.md) The bound on wards held up a first halt, and their price silenced a frozen guardian
 - [load-1](load-1-live-connections-dropped.md) In an overload the library cut connections that were answering
 - [load-2](load-2-recruits-take-the-door.md) One steward with 64 prefixes took the door from every proxy

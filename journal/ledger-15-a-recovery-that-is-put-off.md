@@ -1,6 +1,6 @@
 # ledger-15: a thief with a guardian's other key could put a recovery off again and again
 
-Found by a tester, in the fix of ledger-10. Twins: ledger-13; ledger-19, which the first fix caused; and ledger-20, a case that is still open.
+Found by a tester, in the fix of ledger-10. Twins: ledger-13; ledger-19, which the first fix caused; and ledger-20, a case that the second left.
 
 **How it showed.** The thief moved to revoke the key that the ward had named, and withdrew. Each time the ward's delay started anew. The guardian saw nothing: no vote stood, and their key worked.
 
