@@ -128,7 +128,11 @@ export const Account: Codec<Account> = {
   },
   encode({ steward, frozen, extension, wards, collected, ...fields }) {
     const flags =
-      (steward ? STEWARD : 0n) | (frozen ? FROZEN : 0n) | (extension ? EXTENDED : 0n) | (wards ? GUARDS : 0n) | (collected ? HAS_PAID_MONTHLY : 0n);
+      (steward ? STEWARD : 0n) |
+      (frozen ? FROZEN : 0n) |
+      (extension ? EXTENDED : 0n) |
+      (wards ? GUARDS : 0n) |
+      (collected ? HAS_PAID_MONTHLY : 0n);
     return concat(
       AccountFields.encode({ ...fields, flags }),
       ...(extension ? [Extension.encode(extension)] : []),

@@ -435,9 +435,12 @@ class RepeatsTest {
         var elsewhere = new Wallet(network.folder.resolve("elsewhere"));
         elsewhere.save(network.wallet().network());
         elsewhere.link(network.wallet().key("alice"), 0);
-        for (String command : List.of("mandate monthly Rent 1-95 300", "mandate collect alice", "mandate cancel Rent")) {
+        for (String command :
+                List.of("mandate monthly Rent 1-95 300", "mandate collect alice", "mandate cancel Rent")) {
             new Terminal(network.folder)
-                    .succeeds("elsewhere", command + " --as alice --node " + network.config().api());
+                    .succeeds(
+                            "elsewhere",
+                            command + " --as alice --node " + network.config().api());
         }
 
         // It catches up after the check of the month, and before the command asks for a number.
@@ -447,7 +450,8 @@ class RepeatsTest {
                         && reads.incrementAndGet() <= 2
                 ? oldAnswers.get((int) asked.tag())
                 : network.ask(asked))) {
-            assertThat(network.fails("mandate monthly Rent bob 300 --as alice --timeout 120 --node " + lagging.listen()))
+            assertThat(network.fails(
+                            "mandate monthly Rent bob 300 --as alice --timeout 120 --node " + lagging.listen()))
                     .contains("not due in this month");
         }
         network.succeeds("mandate collect alice --as bob");

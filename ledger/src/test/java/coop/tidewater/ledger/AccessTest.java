@@ -277,7 +277,8 @@ class AccessTest {
         own(PHONE, vote(new Motion.Grant(rent(PHONE))));
         for (int count = 0; count < Access.MAX_MANDATES; count++) {
             own(PHONE, vote(new Motion.Grant(new Mandate.Monthly(PHONE.publicKey(), "fee " + count, 8, 1, 0))));
-            assertThat(trustee(8, new Operation.Collect(OWNER, "fee " + count, 8, 1))).contains(Verdict.DONE);
+            assertThat(trustee(8, new Operation.Collect(OWNER, "fee " + count, 8, 1)))
+                    .contains(Verdict.DONE);
             own(PHONE, vote(new Motion.Cancel("fee " + count)));
         }
         assertThat(trustee(LANDLORD, RENT)).contains(Verdict.DONE);

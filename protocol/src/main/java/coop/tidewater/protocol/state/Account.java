@@ -56,7 +56,7 @@ public record Account(
                 LineChain.EMPTY,
                 Optional.empty(),
                 List.of(),
- Collected.NONE);
+                Collected.NONE);
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
@@ -72,7 +72,7 @@ public record Account(
                 LineChain.EMPTY,
                 Optional.empty(),
                 List.of(),
- Collected.NONE);
+                Collected.NONE);
     }
 
     public Optional<Role> roleIn(long space) {
@@ -94,35 +94,53 @@ public record Account(
     public Account withAccess(Access access) {
         Optional<Access> kept = access.isPlain() ? Optional.empty() : Optional.of(access);
         return new Account(
-                access.keys().getFirst(), coop, steward, frozen, balance, used, roles, usage, lines, kept, wards, collected);
+                access.keys().getFirst(),
+                coop,
+                steward,
+                frozen,
+                balance,
+                used,
+                roles,
+                usage,
+                lines,
+                kept,
+                wards,
+                collected);
     }
 
     public Account withWards(List<Long> newWards) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, usage, lines, extended, newWards, collected);
+        return new Account(
+                key, coop, steward, frozen, balance, used, roles, usage, lines, extended, newWards, collected);
     }
 
     public Account withCollected(Collected newCollected) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, usage, lines, extended, wards, newCollected);
+        return new Account(
+                key, coop, steward, frozen, balance, used, roles, usage, lines, extended, wards, newCollected);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended, wards, collected);
+        return new Account(
+                key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended, wards, collected);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended, wards, collected);
+        return new Account(
+                key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended, wards, collected);
     }
 
     public Account withUsed(UsedNumbers newUsed) {
-        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended, wards, collected);
+        return new Account(
+                key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended, wards, collected);
     }
 
     public Account withUsage(Usage newUsage) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended, wards, collected);
+        return new Account(
+                key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended, wards, collected);
     }
 
     public Account withLines(LineChain newLines) {
-        return new Account(key, coop, steward, frozen, balance, used, roles, usage, newLines, extended, wards, collected);
+        return new Account(
+                key, coop, steward, frozen, balance, used, roles, usage, newLines, extended, wards, collected);
     }
 
     public Account dismissed() {
@@ -130,7 +148,8 @@ public record Account(
     }
 
     public Account withFrozen(boolean isFrozen) {
-        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended, wards, collected);
+        return new Account(
+                key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended, wards, collected);
     }
 
     public static Account decode(Decoder in) {
@@ -149,7 +168,7 @@ public record Account(
                 LineChain.decode(in),
                 (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty(),
                 (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of(),
- (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE);
+                (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE);
     }
 
     @Override
@@ -159,7 +178,7 @@ public record Account(
                 | (frozen ? FROZEN : 0)
                 | (extended.isPresent() ? EXTENDED : 0)
                 | (wards.isEmpty() ? 0 : GUARDS)
- | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY);
+                | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY);
         used.encode(out.varint(coop).octet(flags).varint(balance));
         roles.encode(out);
         usage.encode(out);
