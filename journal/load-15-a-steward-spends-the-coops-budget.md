@@ -8,8 +8,12 @@ Keys, votes and a few payments a day go on, from each account's reserve. No othe
 
 **Cause.** The nodes' heap and disks bound the sum of the budgets, and the ledger cannot tell a recruit from a member.
 
-**No fix was built.** A share for each account that nobody else could take would have to be paid for at enrolment. At the 490 bytes of two guardians and a rent, the accounts' memory would more than double.
+**Tried.** Enrolments were stopped at seven eighths of the memory, so that the last eighth was left to members. `norCanASteward` then passed, but 36 of the steward's recruits spent that eighth on spaces, each as a modest account.
+That costs the steward some 150 more actions, and every honest co-op an eighth of its room for accounts. It was not kept.
+
+**Not built.** Keeping the last part for old accounts only would take it from honest newcomers, and a steward can enrol early. A limit on the pace of enrolment only gives the operator time, and stops a co-op that brings in its members from a sheet.
+A share for each account that nobody else could take would have to be paid for at enrolment. At the 490 bytes of two guardians and a rent, the accounts' memory would more than double.
 
 **The way out.** The operator dismisses the steward and freezes the accounts. Allowances then refill, but memory takes a vote.
 
-**Test.** `CrowdedOutMembersTest.norCanASteward`, expected to fail.
+**Test.** `CrowdedOutMembersTest.norCanASteward` and the next, both expected to fail.

@@ -89,6 +89,24 @@ class CrowdedOutMembersTest {
         assertServed(SPACE);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "load-15: a steward's recruits pass for modest members",
+            withExceptions = AssertionError.class)
+    void norItsRecruitsThoughItLeavesAQuarterItself() {
+        long first = town.perform(ledger, STEWARD, ENROL).created().orElseThrow();
+        enrolUpToThreeQuarters();
+        for (long recruit = first; recruit < first + 100; recruit++) {
+            long signer = recruit;
+            order(LongStream.range(0, 4)
+                    .mapToObj(number ->
+                            town.unsigned(signer, Town.keyOf(STEWARD).publicKey(), number, Action.NO_EXPIRY, SPACE))
+                    .toList());
+        }
+
+        assertServed(SPACE);
+    }
+
     private void open(Budget budget) {
         town = new Town(budget);
         ledger = town.open();
