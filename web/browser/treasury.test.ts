@@ -122,6 +122,34 @@ test("nor does an officer agree to a rent for a month that is paid", async ({ br
   await expect(bob.page.getByRole("alert")).toContainText("in this month already");
 });
 
+test("of two rents, the one that could not be sent is named", async ({ browser, network }) => {
+  const alice = network.member("alice");
+  for (const name of ["Rent", "Garage"]) {
+    const mandate = {
+      kind: "monthly",
+      key: alice.key.publicKey,
+      name,
+      recipient: 1n,
+      amount: 100n,
+      nextMonth: 0n,
+    } as const;
+    await alice.act({ kind: "vote", account: 0n, motion: { kind: "grant", mandate } });
+  }
+  const bob = await Person.arrive(browser, network, { key: "bob", serviceWorkers: "block" });
+  // The link breaks as the first goes out.
+  let isCut = false;
+  await bob.page.route(/v1\/batch/, async (route) => {
+    const isFirst = !isCut && route.request().postDataBuffer()?.includes("Rent");
+    if (isFirst) isCut = true;
+    return isCut && !isFirst ? route.abort() : route.continue();
+  });
+  await bob.unfold("Collect a monthly payment");
+  await bob.submit({ "From account": "0-98" }, "Collect");
+
+  await expect.poll(() => balanceOf(network, "alice")).toBe(900n);
+  await expect(bob.card("Monthly payments").getByRole("alert")).toContainText("For “Garage”: nothing was sent");
+});
+
 test("the movements in a payer's feed add up to what was paid", async ({ network }) => {
   const alice = network.member("alice");
   const rows = [

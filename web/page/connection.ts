@@ -36,6 +36,7 @@ export class Connection {
   /** For whatever is asked again soon anyway: each node gets one try. */
   readonly once: Trying = { patienceMillis: 0, onSetback: (setback) => this.note(setback) };
 
+  #kept = { position: 0n, isDone: Promise.resolve<unknown>(undefined) };
   #keptRosters = 0;
   #keeping = Promise.resolve();
 
@@ -124,15 +125,18 @@ export class Connection {
     this.trouble.value = undefined;
     const age = Date.now() - Number(readings[0]?.time);
     this.ageMillis.value = Math.abs(age) > MAX_AGE_MILLIS ? age : undefined;
-    if (this.client.position > this.#known("position")) this.shelf.set("position", String(this.client.position));
+    await this.keepPosition();
     this.#keeping = this.#keeping.then(() => this.#keepRosters());
     return readings;
   }
 
-  /** For before a receipt is shown: not even after a crash does a balance go behind it. */
+  /** For before anything proved is shown: not even after a crash does a read go behind it. */
   async keepPosition(): Promise<void> {
     const { position } = this.client;
-    if (position > this.#known("receipted")) await ifSoon(this.shelf.keep("receipted", String(position)));
+    if (position > this.#known("position")) this.shelf.set("position", String(position));
+    if (position > this.#kept.position)
+      this.#kept = { position, isDone: ifSoon(this.shelf.keepHighest("receipted", position)) };
+    await this.#kept.isDone;
   }
 
   #known(position: "position" | "receipted"): bigint {

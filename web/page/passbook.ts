@@ -15,7 +15,7 @@ import {
   toHex,
   walkPage,
 } from "../src/index.ts";
-import type { Connection } from "./connection.ts";
+import { type Connection, ifSoon } from "./connection.ts";
 import type { Shelf } from "./shelf.ts";
 
 const MAX_STORED_ROWS = 500;
@@ -29,6 +29,7 @@ export class Passbook {
   /** Why the newest lines are missing, while they are. */
   readonly trouble = signal<unknown>(undefined);
   #isCatchingUp = false;
+  #keeping = Promise.resolve<unknown>(undefined);
 
   constructor(
     private readonly connection: Connection,
@@ -54,6 +55,7 @@ export class Passbook {
 
   async refresh(): Promise<void> {
     const now = await this.connection.read(queries.account(this.account));
+    await this.#remember(now);
     const before = this.reading.value;
     if (before && now.position < before.position) return;
     this.reading.value = now;
@@ -66,6 +68,26 @@ export class Passbook {
       this.trouble.value = error;
     }
     this.#isCatchingUp = false;
+  }
+
+  /** The balance that was last verified, in any visit. It is for when no node can be reached. */
+  get lastKnown(): { balance: bigint; time: bigint } | undefined {
+    const [kept, checked] = [this.#known("balance"), this.#known("checked")];
+    return kept && (!checked || kept.time > checked.time) ? kept : checked;
+  }
+
+  #known(name: "balance" | "checked") {
+    const [balance, time] = this.shelf.get(name)?.split(" ").map(BigInt) ?? [];
+    return balance === undefined || time === undefined ? undefined : { balance, time };
+  }
+
+  /** A new balance is on the disk before it is shown. That it still holds is not worth a synced write. */
+  async #remember({ value, time }: Reading<Account | undefined>): Promise<void> {
+    if (!value || time < (this.lastKnown?.time ?? 0n)) return;
+    const known = `${value.balance} ${time}`;
+    this.shelf.set("checked", known);
+    if (value.balance !== this.#known("balance")?.balance) this.#keeping = ifSoon(this.shelf.keep("balance", known));
+    await this.#keeping;
   }
 
   async lookEarlier(): Promise<void> {

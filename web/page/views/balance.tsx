@@ -8,7 +8,7 @@ export function Balance({ session }: { session: Session }) {
   const reading = session.passbook.reading.value;
   const age = reading ? Math.max(0, Date.now() - Number(reading.time)) : 0;
   const isOld = age > MAX_AGE_MILLIS;
-  const remembered = !reading && session.connection.trouble.value && session.lastKnown;
+  const remembered = !reading && session.connection.trouble.value && session.passbook.lastKnown;
   const name = session.contacts.cardOf(session.account)?.name;
   return (
     <Card
