@@ -446,7 +446,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-18](rescue-18-one-link-and-no-pulls.md) A node with one link left pulled no events, and the network stopped
 - [rescue-19](rescue-19-a-restart-with-one-link.md) A node that only dials out does not come back from a restart while it lacks a link and the network needs it. Open
 - [rescue-20](rescue-20-a-damaged-file-of-a-rescue.md) Damage to what a rescue keeps in the data folder was believed, or not named
-- [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that have lost only their ledgers answer from the past. Open
+- [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that have lost only their ledgers answered from the past
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history

@@ -1,12 +1,24 @@
-# rescue-21: nodes that have lost only their ledgers answer from the past. Open
+# rescue-21: nodes that had lost only their ledgers answered from the past
 
-Found by a tester, who attacked the fix of rescue-17. That did not cause it. Twins: promises-5, rescue-17.
+Found by a tester, who attacked the fix of rescue-17. That did not cause it. The check from outside found it to be wider. Twins: promises-5, rescue-17.
 
-**How it shows.** Three nodes of four lose `data/ledger`, keep event logs that were trimmed within the ledger's epoch, and start without the fourth. They say `serving` at block 0, and give a balance of 0 after hundreds of receipts.
-The answer names position 0, and the command warns that it is old. They sign no block, and nothing is lost: with the fourth, all come back. Seen in two runs of two on real processes. With all of `data/` gone they refuse reads.
+**How it showed.** Three nodes of four lost `data/ledger`, kept their event logs, and started without the fourth. They said `serving` at block 0, and gave a balance of 0 after hundreds of receipts. Nothing was lost.
+So did nodes with an old copy of the ledger, and a stale node that took their word. With logs that were never trimmed, or after a loss of power everywhere, it lasted until the blocks were made again.
 
-**Cause.** A folder counts as old only if its log begins in a later epoch than its ledger. So these count as witnesses, and tell each other that block 0 is the last.
+**Cause.** A folder counted as old only if its log began in a later epoch than its ledger. So these were witnesses, and told each other that block 0 was the last.
 
-**No fix has been tried yet.** A node should answer no client, and be no witness of a height, while its ledger is below what its log was trimmed to. Calling the folder old would need a rescue where now one sound node is enough.
+**Fix.** A node answers no client until its ledger has the last round but one of its log (`ReadGate`). Its status says that it is behind its log, and a starting node answers only once a supermajority is not.
+Nothing but answers waits for that.
 
-**Test.** `RecoveryTest.nodesThatHaveLostOnlyTheirLedgersDoNotAnswerFromThePast`, expected to fail.
+| Considered | Why not |
+|---|---|
+| Calling the folder old | It would take a rescue, where one sound node is enough |
+| Going by what the log was trimmed to | A log that was never trimmed shows nothing |
+| Being no witness at all meanwhile | After a crash of all, the log's last rounds are certified only once the nodes sign again, and for that they need witnesses |
+
+**Tests.** `LedgersBehindTheirLogsTest`, whose five cases were seen to fail without the fix, and `RecoveryTest.nodesThatHaveLostOnlyTheirLedgersDoNotAnswerFromThePast`, which was expected to fail.
+
+**The first case again.** On four real processes, with ledgers that were deleted, old, or beside untrimmed logs, there were 290, 297 and 6 answers from the past in 20 s before, and none after. All came back, with every receipt.
+
+**Cost.** Protocol: the status's flag has a third value, in the same byte, which an earlier build takes for malformed. Availability: once all nodes have stopped, reads come back when rounds end again, some 2 s later than before.
+A node that is restarted in a stall may answer no reads until the stall is over.

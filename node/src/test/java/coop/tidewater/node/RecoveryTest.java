@@ -55,7 +55,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real nodes, which take a snapshot every few blocks, lose their disks, their minds or their room. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -302,7 +301,6 @@ class RecoveryTest {
 
     @Test
     @Tag("long")
-    @ExpectedToFail(value = "rescue-21: they take each other's word for block 0", withExceptions = AssertionError.class)
     void nodesThatHaveLostOnlyTheirLedgersDoNotAnswerFromThePast() throws Exception {
         network.start(0, 1, 2, 3);
         payThrough(0);

@@ -122,7 +122,7 @@ public final class Flooder implements Middleman {
                 tips,
                 Optional.of(any(seen).signedHeader()),
                 true,
-                true,
+                Message.Witness.YES,
                 0);
     }
 

@@ -83,7 +83,7 @@ final class PlayedGossip {
                 graph.tipsAt(node),
                 graph.tipOf(PlayedNodes.REAL_NODE).map(Event::signedHeader),
                 false,
-                true,
+                Message.Witness.YES,
                 0));
     }
 

@@ -219,7 +219,12 @@ final class Machine implements Clock {
         diskIsOriginal = old.isOriginal;
     }
 
-    /** The same, and with it all else on the machine. */
+    /** The ledger alone. Only while it is down. */
+    void restoreLedger() {
+        ledger = Objects.requireNonNull(backup).ledger.copy();
+    }
+
+    /** The data folder, and with it all else on the machine. */
     void rollBack() {
         restoreBackup();
         lastSigned = Objects.requireNonNull(backup).lastSigned;

@@ -119,7 +119,9 @@ interface SimFault {
             EMPTY,
             WRONG_RECORD,
             /** Of the data folder. */
-            OLD_COPY
+            OLD_COPY,
+            /** Of the ledger alone, beside the present event log. */
+            OLD_LEDGER
         }
 
         @Override
@@ -128,6 +130,7 @@ interface SimFault {
                 machine.stop(false);
                 switch (loss) {
                     case OLD_COPY -> machine.restoreBackup();
+                    case OLD_LEDGER -> machine.restoreLedger();
                     case ROLLBACK -> machine.rollBack();
                     case ONLY_THE_FOUNDING_STATE -> machine.wipe(true);
                     case EMPTY -> machine.wipe(false);

@@ -90,7 +90,7 @@ class LostSelfParentTest {
                                     told.tips(),
                                     told.yourNewest(),
                                     told.votesFirst(),
-                                    told.isWitness(),
+                                    told.witness(),
                                     told.token()));
                 } else if (message instanceof Message.Share share) {
                     replica.pass(

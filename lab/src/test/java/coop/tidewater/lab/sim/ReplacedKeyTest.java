@@ -73,7 +73,7 @@ class ReplacedKeyTest {
                                     told.tips(),
                                     told.yourNewest(),
                                     told.votesFirst(),
-                                    true,
+                                    Message.Witness.YES,
                                     told.token())
                             : message);
         }

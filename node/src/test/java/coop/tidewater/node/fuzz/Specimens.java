@@ -119,7 +119,7 @@ final class Specimens {
                                 Event.slotsOf(event.parents()),
                                 Optional.of(event.signedHeader()),
                                 true,
-                                true,
+                                Message.Witness.YES,
                                 1),
                         new Message.Parents(event.ref(), List.of(Hash.ZERO)),
                         new Message.Inventory(0, Event.slotsOf(event.parents())),

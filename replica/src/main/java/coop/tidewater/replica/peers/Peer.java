@@ -8,6 +8,7 @@ import static coop.tidewater.replica.Tuning.STATUSES_PER_SECOND;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.TokenBucket;
+import coop.tidewater.replica.wire.Message.Witness;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,8 @@ public final class Peer {
 
     boolean votesFirst;
 
-    /** As of its last status on this link, it knows what it has signed. */
-    boolean isWitness;
+    /** As of its last status on this link. */
+    Witness witness = Witness.NO;
 
     /** When the oldest status that it has not echoed was sent, or -1. */
     long unechoedMillis = -1;
@@ -88,10 +89,14 @@ public final class Peer {
         return epoch;
     }
 
-    public void claims(long claimedEpoch, boolean claimsToVoteFirst, boolean claimsToBeAWitness) {
+    public void claims(long claimedEpoch, boolean claimsToVoteFirst, Witness claimedWitness) {
         epoch = claimedEpoch;
         votesFirst = claimsToVoteFirst;
-        isWitness = claimsToBeAWitness;
+        witness = claimedWitness;
+    }
+
+    boolean isWitness() {
+        return witness != Witness.NO;
     }
 
     public void pushed(long nowMillis) {

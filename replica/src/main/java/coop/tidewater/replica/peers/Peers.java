@@ -108,7 +108,7 @@ public final class Peers {
         Peer peer = get(id);
         peer.isConnected = false;
         peer.height = -1;
-        peer.isWitness = false;
+        peer.witness = Message.Witness.NO;
         peer.unechoedMillis = -1;
         seated.remove(peer);
         unseated.remove(peer);
@@ -170,7 +170,11 @@ public final class Peers {
 
     /** As {@link #reachSupermajority}, but for those that have said that they are no witnesses. They may all be as lost as this node. */
     public boolean mayReachEnoughWitnesses() {
-        return seated.stream().filter(peer -> peer.isWitness || peer.height < 0).count() + 1 >= roster.supermajority();
+        return seated.stream()
+                                .filter(peer -> peer.isWitness() || peer.height < 0)
+                                .count()
+                        + 1
+                >= roster.supermajority();
     }
 
     public void claims(int id, long certifiedHeight, long ownHeight) {
@@ -196,13 +200,18 @@ public final class Peers {
      * network has come as far as its own height, but never that it has come no further.
      */
     public boolean haveEnoughClaimedAHeight() {
+        return counted().stream().filter(Peer::isWitness).count() + 1 >= counted.supermajority();
+    }
+
+    /** The same without those whose ledgers are behind their logs. */
+    public boolean haveEnoughClaimedTheirBestHeight() {
         return witnessesFrom(0) + 1 >= counted.supermajority();
     }
 
-    /** How many peers know what they have signed, and claim that height at least. */
+    /** How many peers know what they have signed, are not behind their logs, and claim that height at least. */
     public int witnessesFrom(long height) {
         return (int) counted().stream()
-                .filter(peer -> peer.isWitness && peer.height >= height)
+                .filter(peer -> peer.witness == Message.Witness.YES && peer.height >= height)
                 .count();
     }
 

@@ -87,7 +87,7 @@ final class MessageCodec {
                 encodeTips(status.tips(), out.varint(status.round() + 1));
                 out.flag(status.yourNewest().isPresent());
                 status.yourNewest().ifPresent(newest -> newest.encode(out));
-                out.flag(status.votesFirst()).flag(status.isWitness()).varint(status.token());
+                out.flag(status.votesFirst()).choice(status.witness()).varint(status.token());
             }
             case Message.Echo echo -> out.octet(ECHO).varint(echo.token());
             case Message.ForwardBatch batch -> {
@@ -138,7 +138,7 @@ final class MessageCodec {
                         decodeTips(in),
                         in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
                         in.flag(),
-                        in.flag(),
+                        in.choice(Message.Witness.values()),
                         in.varint());
             case ECHO -> new Message.Echo(in.varint());
             case FORWARD_BATCH ->
