@@ -8,8 +8,16 @@ That node then cannot build on them, nor they on it, until the branch is pruned.
 **What it costs.** No round waits for long: one that needs the node is soon late, and the nodes then confirm each other's tips. A node whose events are not ordered forwards its members' actions (`ShunnedNodeTest`).
 
 **The cause.** Nobody answers a poll while rounds are quick. And the node has built on far more than it can soon hand out, which matters most: in the simulator a branch of half a pledge did nearly as much harm,
-one of three payloads cost ten rounds, and one of one payload none. So neither a reserve in the pledge nor polls in quick rounds would help much, and they were not built.
+one of three payloads cost ten rounds, and one of one payload none. So neither a reserve in the pledge nor polls in quick rounds would help much.
 
 **The attempt, which was undone.** At 1e13e98f, with `SideBranchTest`, a node built on only about one payload of a creator's that few others had built on, from the bottom of its chain. That stopped one liar, though not two.
 But it left honest nodes out for good ([order-17](order-17-left-out-for-good.md)), which is worse. To take a chain whole once its bottom is old mends that, and lets the liar through, since it chooses its events' rounds.
-To count only payload would leave a busy honest node out for a depth of rounds, with no liar at all. Neither was built.
+That was not built.
+
+**Two more attempts.** Both were measured with that `SideBranchTest`, under three seeds. Its branch must now be of long posts: with its many short items, the limit of [order-15](order-15-well-signed-junk.md) seems to stop the liar, and the gap was 5 rounds.
+
+| | Longest gap in which a peer did not build on the node, in rounds | |
+|---|---|---|
+| As it is | 26, 26, 26 | |
+| Polls, and ancestors from the bottom up, in quick rounds too | 24, 26, 26 | No help. Not kept |
+| The undone rule, counting only payload | 5, 10, 9 | It fails `PassedOverForAWhileTest`: a busy honest node is left out with no liar at all. Nor does it look at what a second liar builds on. Not kept |

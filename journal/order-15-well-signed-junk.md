@@ -23,6 +23,17 @@ it is held to a ration of checks, like a forger. No more can be so than can be l
 **What is open.** If no two items are alike, only the ledger tells, a second or two later, and the median is 2.2 s in the test, and was 3.3 s with other such items. `alsoIfNoTwoAreAlike` is expected to fail. Its first form passed, since the stand-ins for its signatures were all equal, so that its items counted as repeats.
 And a liar that forwards junk to an honest node can have that one found wasteful.
 
+Two more changes were tried on that case, under three seeds. Neither was kept, since none is under the test's 2 s with every seed, and both would slow an honest node that is taken for costly.
+
+| Tried | Median wait |
+|---|---|
+| As it is | 2.2, 3.6 and 2.0 s |
+| A costly creator's checks go behind all others | 2.4, 1.9 and 1.8 s |
+| A third of the ration, since each of the three honest nodes gives one, and a single vouch is enough | 2.3, 3.1 and 2.5 s |
+| Both | 2.0, 1.8 and 2.3 s |
+
+In a trace of the first seed, node 0 knew the liar for wasteful 0.6 s after its first junk. The flood comes while the nodes still work off the backlog of their start, so the median is not the junk's doing alone.
+
 **What is left besides.** The first events of a flood, which make the nodes cut their windows. Then a ration of 2,048 items a second among four, half as much junk as a liar carries useful items, and as much as honest nodes waste. Junk that is handed to honest nodes to carry is limited only by their room for forwarded actions.
 
 **Cost.** One look-up for each item. An honest node that was handed much junk is passed over while its items wait for checks, and forwards meanwhile. The scenarios keep their limits.

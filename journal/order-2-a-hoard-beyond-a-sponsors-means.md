@@ -24,7 +24,7 @@ and a creator stops paying for itself at two pledges that nobody has confirmed.
 The mutants `hoards-built-on`, `pledges-without-a-limit` and `tips-never-confirmed` take clauses away. The random seeds now draw `Hoards`.
 With the rule, the way from the bottom up and the sponsors' shares taken out, those three fail, and so do `HoardLargerThanTheBufferTest` and `SponsoredForksFillTheHeapTest`.
 But since [order-3](order-3-costly-items.md) a hoard of many small items is refused for that alone, so `andSoIsAHeavyOne` and `theNetworkGoesOn` no longer do. A case with long items stands beside each, and does.
-`FewLiarsManyHoardsTest` still passes with the rule and the way from the bottom up taken out, probably for the same reason. So it does not show this fix.
+The same holds for `FewLiarsManyHoardsTest`. Its `alsoIfTheItemsAreFewAndLong` passes in 77 s, and with those three taken out it fails, after 21 minutes, with 138 requests unanswered.
 
 **Reruns.** The script that showed it on four real processes now has a receipt after the liar has gone. 1,000 seeds with hoards pass.
 

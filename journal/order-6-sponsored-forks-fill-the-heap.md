@@ -32,6 +32,7 @@ At 100 simulated nodes, with a third of the peak for 6 s, no tip was passed over
 | Considered | Why not |
 |---|---|
 | Confirming an event as soon as a supermajority has built on it, and a smaller pledge | Built and measured at 100 nodes: six events were as quick as 113, and one event gave a p50 of 9.8 s for 0.48. But what is listed in a stall keeps its room until it is pruned, so a few stalls would use up six. By arithmetic twelve would raise the 15 to 22. Not kept |
+| The least pledge there can be: one event with its payload, 36 KB | Not built. By the same table a third still make over 4 GB, for a room of 1.6, and a pledge of one event is the p50 of 9.8 s above |
 | Payloads and names on a disk | Not built. The graph's 3.4 KB for each event stay, which is over 4 GB for a third. And all is ordered in the end, in one block of gigabytes, unless the ordering rule drops forks' payloads |
 | Whole branches on a disk | Not built. The order walks all of them, and 34 GB take over 20 minutes on the link |
 | Dropping a proved forker's events that no honest node built on | A node cannot tell who is honest, and what honest nodes did build on is alone twice the room |

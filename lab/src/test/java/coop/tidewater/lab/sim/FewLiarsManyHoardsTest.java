@@ -7,6 +7,7 @@ import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -44,6 +45,18 @@ class FewLiarsManyHoardsTest {
     @Tag("long")
     @EnabledIfSystemProperty(named = "hoards", matches = "all", disabledReason = "it takes minutes: add -Dhoards=all")
     void theNetworkGoesOn() {
+        goesOn(false);
+    }
+
+    /** Those proofs are so many that the victims drop most of their hoards for that alone. */
+    @Test
+    @Tag("long")
+    @EnabledIfSystemProperty(named = "hoards", matches = "all", disabledReason = "it takes minutes: add -Dhoards=all")
+    void alsoIfTheItemsAreFewAndLong() {
+        goesOn(true);
+    }
+
+    private static void goesOn(boolean hasLongItems) {
         Result result = new Script(NODES)
                 .withStandIns()
                 .during(0, 1, new SimFault.ForGood(new SimFault.Lie(GANG, _ -> SILENT)))
@@ -52,13 +65,13 @@ class FewLiarsManyHoardsTest {
                         7,
                         new SimFault.PoorLink(
                                 GANG, Conditions.TARGET.withLoss(0).withUplink(10_000)))
-                .during(START_SECONDS, 7, new Hoards())
+                .during(START_SECONDS, 7, new Hoards(hasLongItems))
                 .run(8);
 
         assertThat(result.violations()).isEmpty();
     }
 
-    private static final class Hoards implements SimFault {
+    private record Hoards(boolean hasLongItems) implements SimFault {
         @Override
         public List<Integer> nodes() {
             return GANG;
@@ -68,10 +81,7 @@ class FewLiarsManyHoardsTest {
         public void begin(World world) {
             Hashgraph graph = graphOf(world, 0);
             long round = graph.highestRound();
-            var header = graph.eventsOf(round).getFirst().signedHeader();
-            Item ignored = new ForkProof(99, 0, header, header).toItem();
-            Payload filler = Payload.of(
-                    Collections.nCopies(EventLimits.maxPayloadBytes(NODES) / ignored.encodedBytes(), ignored));
+            Payload filler = filler(graph, insider(world, FRONT));
             var tops = new ArrayList<EventRef>();
             for (int victim = 0; victim < VICTIMS; victim++) {
                 EventRef last = null;
@@ -92,6 +102,16 @@ class FewLiarsManyHoardsTest {
                 tops.add(last);
             }
             world.changeAt(Micros.ofSeconds(START_SECONDS + 0.6), () -> cover(world, tops));
+        }
+
+        /** Proofs for another epoch, which the ledger ignores, or one post, of which three fill an event. */
+        private Payload filler(Hashgraph graph, Insider liar) {
+            var header = graph.eventsOf(graph.highestRound()).getFirst().signedHeader();
+            Item item = hasLongItems
+                    ? StandInSigner.sign(liar.network(), 0, 0, Operation.Publish.unsalted(0, new byte[13_800]))
+                            .toItem()
+                    : new ForkProof(99, 0, header, header).toItem();
+            return Payload.of(Collections.nCopies(EventLimits.maxPayloadBytes(NODES) / item.encodedBytes(), item));
         }
 
         /** The one liar that has done nothing wrong so far. */
