@@ -404,6 +404,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [operate-32](operate-32-texts-in-a-rescues-lock.md) Erased texts stayed in the lock of a finished rescue
 - [operate-33](operate-33-root-starts-a-services-node.md) Root could still lock a service out, by starting its node once or giving it new keys
 - [operate-34](operate-34-a-port-that-does-not-exist.md) `coop init` and `roster move` took a port that does not exist
+- [operate-35](operate-35-files-that-a-start-needs.md) The genesis and `node.conf` were not synced, and a damaged `version` was not named
 - [order-1](order-1-a-rescue-misses-an-early-count.md) One more event in a liar's offer made a rescue lose a receipt
 - [order-2](order-2-a-hoard-beyond-a-sponsors-means.md) One liar of four stopped the network for good, with 700 empty events
 - [order-3](order-3-costly-items.md) One liar of four made every honest node run out of memory, and again after a restart
@@ -446,7 +447,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-18](rescue-18-one-link-and-no-pulls.md) A node with one link left pulled no events, and the network stopped
 - [rescue-19](rescue-19-a-restart-with-one-link.md) A node that only dials out does not come back from a restart while it lacks a link and the network needs it. Open
 - [rescue-20](rescue-20-a-damaged-file-of-a-rescue.md) Damage to what a rescue keeps in the data folder was believed, or not named
-- [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that have lost only their ledgers answered from the past
+- [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that had lost only their ledgers answered from the past
+- [rescue-22](rescue-22-a-late-disk-keeps-an-abandoned-branch.md) A disk that turned up after a rescue served the blocks which that had given up
+- [rescue-23](rescue-23-a-new-ledgers-folder.md) A ledger on a new disk did not outlast a loss of power
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history

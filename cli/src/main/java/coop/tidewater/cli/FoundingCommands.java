@@ -12,6 +12,7 @@ import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -137,7 +138,8 @@ final class FoundingCommands {
                         + nodeIn(home.wallet()).data());
         Genesis genesis = shared.found(roster, folder, home::say);
         nodeIn(home.wallet()).declareNew(genesis.hash(), own.id());
-        Files.write(folder.genesisFile(), genesis.bytes());
+        FolderDisk.syncFolder(folder.foundingState());
+        FolderDisk.syncWithItsFolder(Files.write(folder.genesisFile(), genesis.bytes()));
         home.say("The genesis hash is " + genesis.hash());
         configure(home, folder, genesis, own, listening);
     }

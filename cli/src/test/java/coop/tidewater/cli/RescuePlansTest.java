@@ -500,6 +500,30 @@ class RescuePlansTest {
         assertThat(node(BEST).data().resolve("ledger-damaged")).doesNotExist();
     }
 
+    /** It holds certified blocks at the restart's height and above, which are no longer the network's. */
+    @Test
+    void aLateDiskGivesUpTheBlocksThatTheRescueWentWithout() throws Exception {
+        endorseAPlanWithoutTheBest();
+        Stream.of("lock", "sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
+
+        Path aside = node(BEST).data().resolve("ledger-damaged");
+        Files.createDirectories(node(BEST).path().resolve("tmp"));
+        Process late = node(BEST).start(256, 1);
+        List<Node> running = start(BUT_THE_BEST);
+        try {
+            for (int tries = 0; tries < 1200 && !Files.exists(aside); tries++) {
+                Thread.sleep(100);
+            }
+        } finally {
+            late.destroyForcibly().waitFor();
+            running.forEach(Node::close);
+        }
+        assertThat(aside).exists();
+        String said = Files.readString(node(BEST).outputFile());
+        assertThat(said).contains("a rescue has given up");
+        assertThat(said.substring(0, said.indexOf("a rescue has given up"))).doesNotContain("serving");
+    }
+
     /** If the restart comes to nothing, the next epoch may turn out to have begun long ago, and the node to have signed in it. */
     @Test
     void anEmptiedNodeCountsAsNewOnlyOnceTheRestartIsCertified() throws IOException {

@@ -109,6 +109,12 @@ class SetupTest {
     }
 
     @Test
+    void aFolderWhoseVersionIsDamaged() throws IOException {
+        Files.writeString(node.data().resolve("version"), "\0\0");
+        assertRefused("version is damaged", "delete it");
+    }
+
+    @Test
     void aFolderWithEventsButNoOwner() throws IOException {
         Files.createDirectories(node.data().resolve("events"));
         Files.delete(node.data().resolve("owner"));

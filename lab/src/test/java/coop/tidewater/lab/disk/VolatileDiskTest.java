@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.log.FolderDisk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -66,15 +69,7 @@ class VolatileDiskTest {
     void losingPowerKeepsExactlyWhatWasSynced(@TempDir Path folder) throws Exception {
         Path data = Files.createDirectory(folder.resolve("data"));
         Files.writeString(data.resolve("old"), "kept");
-        var disk = new VolatileDisk(data, VolatileDisk.buildShim(folder));
-        List<String> command = new ArrayList<>(disk.commandPrefix());
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Writer.class.getName(), data.toString()));
-        Process writer = new ProcessBuilder(command).redirectErrorStream(true).start();
-        String output = new String(writer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(writer.waitFor()).as(output).isZero();
-
-        disk.losePower();
+        losePowerAfter(Writer.class, data);
 
         assertThat(data.toFile().list()).containsOnly("old", "synced", "only named", "events", "ledger");
         assertThat(data.resolve("old")).hasContent("kept");
@@ -86,6 +81,59 @@ class VolatileDiskTest {
             assertThat(store.get(Table.CHECKPOINT, 1)).hasValue(WORD);
             assertThat(store.get(Table.CHECKPOINT, 2)).isEmpty();
         }
+    }
+
+    /** A node on an empty disk, which has no other reason to sync its data folder once the ledger is there. */
+    static final class NewLedger {
+        public static void main(String[] arguments) {
+            RocksStore store = RocksStore.open(Path.of(arguments[0], "ledger"));
+            store.write(List.of(Writer.record(1)));
+            store.sync();
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNewLedgerOutlastsALossOfPower(@TempDir Path folder) throws Exception {
+        Path data = Files.createDirectory(folder.resolve("data"));
+
+        losePowerAfter(NewLedger.class, data);
+
+        try (RocksStore store = RocksStore.open(data.resolve("ledger"))) {
+            assertThat(store.get(Table.CHECKPOINT, 1)).hasValue(WORD);
+        }
+    }
+
+    static final class NewConfiguration {
+        public static void main(String[] arguments) throws IOException {
+            var node = new NodeFolder(Path.of(arguments[0], "node"));
+            var address = new Address("127.0.0.1", 1);
+            node.configure(7, Path.of("genesis"), Path.of("state"), address, address, Map.of());
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void soDoesANewConfiguration(@TempDir Path folder) throws Exception {
+        Path coop = Files.createDirectory(folder.resolve("coop"));
+
+        losePowerAfter(NewConfiguration.class, coop);
+
+        assertThat(coop.resolve("node/node.conf")).content().contains("id = 7");
+    }
+
+    private static void losePowerAfter(Class<?> program, Path data) throws Exception {
+        var disk =
+                new VolatileDisk(data, VolatileDisk.buildShim(data.resolve("..").normalize()));
+        List<String> command = new ArrayList<>(disk.commandPrefix());
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), program.getName(), data.toString()));
+        Process writer = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(writer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(writer.waitFor()).as(output).isZero();
+
+        disk.losePower();
     }
 
     @Test

@@ -15,6 +15,7 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -140,9 +141,14 @@ public final class DataFolder implements Closeable {
     }
 
     private int version() throws IOException {
-        return has(VERSION)
-                ? Settings.wholeNumber(Version.FIRST, Integer.MAX_VALUE).apply(read(VERSION))
-                : Version.FIRST;
+        try {
+            return has(VERSION)
+                    ? Settings.wholeNumber(Version.FIRST, Integer.MAX_VALUE).apply(read(VERSION))
+                    : Version.FIRST;
+        } catch (IllegalArgumentException | CharacterCodingException damaged) {
+            throw new SetupException(folder.resolve(VERSION)
+                    + " is damaged. If no newer release than this has run on the folder, delete it");
+        }
     }
 
     /** To be called before anything is done under that version of the protocol. */

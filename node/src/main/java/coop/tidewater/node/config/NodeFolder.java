@@ -1,5 +1,6 @@
 package coop.tidewater.node.config;
 
+import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,6 +90,7 @@ public record NodeFolder(Path path) {
                 settings.entrySet().stream()
                         .map(setting -> setting.getKey() + " = " + setting.getValue())
                         .toList());
+        FolderDisk.syncWithItsFolder(configFile());
     }
 
     /**

@@ -32,6 +32,14 @@ public final class FolderDisk implements Disk, Closeable {
         }
     }
 
+    /** For a file in a folder that may be new too. */
+    public static void syncWithItsFolder(Path file) throws IOException {
+        Path folder = file.toAbsolutePath().resolveSibling(".");
+        for (Path each : List.of(file, folder, folder.resolve(".."))) {
+            syncFolder(each);
+        }
+    }
+
     @Override
     public List<Long> files() throws IOException {
         try (var files = Files.list(folder)) {

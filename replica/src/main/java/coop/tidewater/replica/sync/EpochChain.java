@@ -77,6 +77,15 @@ final class EpochChain {
                                 .isPresent());
     }
 
+    /** The proved end of this node's epoch, if its ledger has gone as far without it. Only a rescue can do that. */
+    Optional<BlockHeader> missedEnd() {
+        return changes.stream()
+                .map(change -> change.lastBlock().header())
+                .filter(end -> end.epoch() == certifier.roster().epoch()
+                        && end.height() <= certifier.certified().height())
+                .findFirst();
+    }
+
     List<EpochChange> leadingTo(BlockHeader block) {
         return changes.stream()
                 .filter(change -> change.next().epoch() <= block.nextEpoch())

@@ -24,6 +24,9 @@ public final class ReadGate {
     /** As {@link BlockSync}'s, but drawn only once enough peers are no longer behind their own logs. */
     private OptionalLong startingLine = OptionalLong.empty();
 
+    /** A height alone will not do: after a rescue, a ledger that it went without may be higher than the network. */
+    private long startingEpoch = Long.MAX_VALUE;
+
     public ReadGate(Certifier certifier, Peers peers, List<Event> logged) {
         this.certifier = certifier;
         this.peers = peers;
@@ -42,13 +45,16 @@ public final class ReadGate {
     }
 
     public boolean isOpen() {
-        return !isBehindItsLog() && certifier.certified().height() >= startingLine.orElse(Long.MAX_VALUE);
+        return !isBehindItsLog()
+                && certifier.roster().epoch() >= startingEpoch
+                && certifier.certified().height() >= startingLine.orElse(Long.MAX_VALUE);
     }
 
     public void sweep() {
         long honestHeight = peers.honestHeight();
         if (honestHeight >= 0 && peers.haveEnoughClaimedTheirBestHeight()) {
             startingLine = OptionalLong.of(Math.min(startingLine.orElse(Long.MAX_VALUE), honestHeight));
+            startingEpoch = Math.min(startingEpoch, certifier.roster().epoch() + (peers.haveMovedOn() ? 1 : 0));
         }
     }
 
@@ -56,6 +62,9 @@ public final class ReadGate {
         if (isBehindItsLog()) {
             return Optional.of("its ledger to reach its event log, which ends in round " + loggedRound + " of epoch "
                     + loggedEpoch);
+        }
+        if (startingLine.isPresent() && certifier.roster().epoch() < startingEpoch) {
+            return Optional.of("the end of its epoch, which its peers have left");
         }
         return isOpen() ? Optional.empty() : Optional.of("peers whose ledgers are behind their event logs");
     }
