@@ -1,6 +1,6 @@
 # 492. The loads, a third time
 
-Every run of `bench` that was made while [load-13](load-13-a-return-into-an-overload.md) and [load-16](load-16-repeats-took-the-doors.md) were mended. Each was made once. **`long-run.json` has still not passed at full size.**
+Every run of `bench` that was made while [load-13](load-13-a-return-into-an-overload.md) and [load-16](load-16-repeats-took-the-doors.md) were mended. Each was made once. A later long run is at the end.
 
 ## The overload
 
@@ -40,3 +40,12 @@ The nodes had 1.5 cores each, and the runner and its archives the rest. The runn
 The killed node was 657 blocks behind when it first answered, and level 66 s later, in the middle of the overload. Meanwhile the others ordered 10,000 to 14,000 a second, which is the price of load-13's fix, at least in part. The wiped node served after 45 s.
 
 So these cores are just too few for this workload. Whether the archives keep up with it on a machine that carries it is not known.
+
+## The long run on a whole machine
+
+The same command at `73239fa6`, at its full length and rate, alone on 32 cores, once. It ran to the end of its checks and broke none of P1 to P8. All 18,008,171 actions were receipted, and no archive fell behind.
+The killed node served after 11 s and the wiped one after 19 s. Its verdict was still `UNSERVED`: **103,295 of 18,545,377 reads were given up,** and nodes said `overloaded` 37 million times.
+
+The report does not say which reads those were. The likely cause is the ration of [door-10](door-10-reads-from-archives.md). Three reads in a hundred are of an old post, and each draws a page of some 60 KB from an archive.
+That is 36 MB/s, of which over a quarter falls on the busiest node, and a node may read 5. The retries began to grow after 110 s, before any fault. No run with a larger ration has been made to confirm it.
+Among 300 nodes the same reads would be 0.12 MB/s for the average one.

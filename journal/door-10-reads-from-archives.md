@@ -13,3 +13,5 @@ Found by a review.
 **Rerun.** In the review's script on real nodes the archive now sends 4.8 MB/s, and 161 of 161 old receipts come.
 
 **Cost.** Speed: on a link of 200 Mbit/s a node reads 5 MB/s from archives. By arithmetic that is four old receipts a second from blocks of the peak, or 30 at normal load. Long statements from archives, and a new archive that fills through the nodes without `--seed`, are held to it too.
+
+It is probably also why seven nodes gave up one read in 180 in the [long run](492-the-loads-a-third-time.md#the-long-run-on-a-whole-machine).
