@@ -299,6 +299,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients-96](clients-96-a-month-that-the-read-missed.md) A rent was granted for a paid month if the check's read had missed the payment
 - [clients-97](clients-97-a-read-forgotten-in-a-crash.md) The page's reads went backward after the browser was killed
 - [clients-98](clients-98-nothing-was-sent-of-two-rents.md) "Collect" said "Nothing was sent" when one of two rents was sent and paid
+- [clients-99](clients-99-a-repeat-that-is-not-the-same.md) The command said that repeating a vote sends the same action, but it signs a new one
 - [door-1](door-1-feed-subjects.md) Eight requests for a feed killed a node
 - [door-2](door-2-key-updates.md) TLS key updates stopped a node's links, and filled its heap
 - [door-3](door-3-calls-passed-on.md) One seat's address could take over the links between honest nodes

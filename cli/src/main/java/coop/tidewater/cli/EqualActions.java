@@ -86,6 +86,10 @@ final class EqualActions {
         };
     }
 
+    static boolean isSignedAnew(Operation operation) {
+        return effectOf(operation) == Effect.SETS;
+    }
+
     static boolean addsUp(Operation operation) {
         return effectOf(operation) == Effect.ADDS || operation instanceof Operation.Enrol;
     }

@@ -96,7 +96,9 @@ final class Sending {
             throw new CommandException(
                     Words.harmless(Words.explain(e)) + "\nIt may still be done. To finish it, and get its receipt:\n"
                             + "  commons send " + pending.path()
-                            + "\nRepeating the command is safe too: it sends this same action again.",
+                            + (EqualActions.isSignedAnew(pending.action().operation())
+                                    ? "\nRepeating the command may ask for it anew, even if somebody has undone it since."
+                                    : "\nRepeating the command is safe too: it sends this same action again."),
                     e);
         }
     }

@@ -249,6 +249,14 @@ class RepeatsTest {
     }
 
     @Test
+    void onlyARepeatThatSignsNoSecondIsSaidToSendTheSame() {
+        assertThat(withoutItsReceipt("pay bob 100 --as alice").output()).contains("sends this same action again");
+        assertThat(withoutItsReceipt("mandate monthly Rent bob 300 --as alice").output())
+                .doesNotContain("sends this same action again")
+                .contains("even if somebody has undone it");
+    }
+
+    @Test
     void aVoteThatIsRepeatedSucceedsIfTheFirstDid() {
         for (String vote :
                 List.of("mandate monthly Rent bob 300", "mandate cancel Rent", "access officers bob carol steward")) {
