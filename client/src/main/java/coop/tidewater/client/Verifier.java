@@ -100,6 +100,9 @@ public final class Verifier {
      */
     public Optional<Anchor> verified(Anchor offered) {
         BlockHeader header = offered.header();
+        if (isGivenUp(header)) {
+            return Optional.empty();
+        }
         int slot = (int) (header.height() % CACHED_BLOCKS);
         Anchor known = believed.get(slot);
         if (known != null && known.header().equals(header)) {
@@ -119,17 +122,15 @@ public final class Verifier {
     private boolean holds(Anchor anchor) {
         Genesis founding = genesis;
         return founding != null
-                && !isAfterItsEpoch(anchor.header())
                 && roster(anchor.header().epoch())
                         .filter(roster -> anchor.holds(founding, roster))
                         .isPresent();
     }
 
-    /** A roster that has handed over has no more say, whatever has become of its keys. */
-    private boolean isAfterItsEpoch(BlockHeader header) {
+    /** Whether the known end of its epoch shuts that block out, even if it was believed before. */
+    public boolean isGivenUp(BlockHeader header) {
         return header.epoch() < changes.size()
-                && header.height()
-                        > changes.get((int) header.epoch()).lastBlock().header().height();
+                && !changes.get((int) header.epoch()).admits(header);
     }
 
     public Optional<Roster> roster(long epoch) {

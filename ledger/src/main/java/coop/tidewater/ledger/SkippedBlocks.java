@@ -46,6 +46,8 @@ final class SkippedBlocks {
     /** As far as it has looked. */
     private long lastHeightOfRoster;
 
+    private Optional<EpochChange> endOfRoster = Optional.empty();
+
     SkippedBlocks(Genesis genesis, Storage vault, long checkpointHeight) {
         this.vault = vault;
         this.roster = genesis.roster();
@@ -103,7 +105,8 @@ final class SkippedBlocks {
                     save(first, last);
                 }
                 findRosterOf(first, last);
-                return Optional.of(new Gap(first, Math.min(last, lastHeightOfRoster), roster, blocksLeft()));
+                return Optional.of(
+                        new Gap(first, Math.min(last, lastHeightOfRoster), roster, blocksLeft(), endOfRoster));
             }
         }
         return Optional.empty();
@@ -126,6 +129,7 @@ final class SkippedBlocks {
     private void findRosterOf(long height, long lastOfGap) {
         while (height > lastHeightOfRoster) {
             List<EpochChange> end = vault.history().epochChanges(roster.epoch(), 1);
+            endOfRoster = end.stream().findFirst();
             lastHeightOfRoster = end.isEmpty()
                     ? lastOfGap
                     : end.getFirst().lastBlock().header().height();

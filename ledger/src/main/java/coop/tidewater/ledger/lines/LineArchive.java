@@ -134,6 +134,23 @@ public final class LineArchive {
         table = chains;
     }
 
+    /** Drops every volume that reaches that block, since a rescue may have given it up. {@link #height()} then says where to go on. */
+    public synchronized void forgetFrom(long height) {
+        List<LineCatalogue.Volume> volumes = catalogue.volumes();
+        int kept = catalogue.placeOf(height);
+        if (kept < volumes.size()) {
+            table = null;
+            long keptHeight = kept == 0 ? 0 : volumes.get(kept - 1).height();
+            publish(new LineCatalogue(
+                    List.copyOf(volumes.subList(0, kept)),
+                    Stream.concat(catalogue.retired().stream(), volumes.stream().skip(kept))
+                            .toList(),
+                    catalogue.gaps().stream()
+                            .filter(gap -> gap.height() < keptHeight)
+                            .toList()));
+        }
+    }
+
     private static long firstAccountOpenedIn(List<Block> blocks) {
         return blocks.stream()
                 .flatMap(block -> BlockBody.of(block).leaves().stream())

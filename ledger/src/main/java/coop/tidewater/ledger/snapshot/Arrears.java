@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.snapshot;
 
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.Optional;
 
@@ -13,8 +14,13 @@ public record Arrears(Optional<Gap> gap, Optional<Unlined> lines, boolean lacksP
      *
      * @param roster certified all from the first to the last
      * @param blocksLeft here and after these
+     * @param end of that roster's epoch, if it has ended
      */
-    public record Gap(long firstHeight, long lastHeight, Roster roster, long blocksLeft) {}
+    public record Gap(long firstHeight, long lastHeight, Roster roster, long blocksLeft, Optional<EpochChange> end) {
+        public Gap(long firstHeight, long lastHeight, Roster roster, long blocksLeft) {
+            this(firstHeight, lastHeight, roster, blocksLeft, Optional.empty());
+        }
+    }
 
     /**
      * The newest few blocks that the ledger has fetched, and whose lines it cannot write until it is told where the accounts' chains stood

@@ -1,10 +1,14 @@
 package coop.tidewater.protocol.proof;
 
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
 import java.util.Optional;
 
 /** One link of the chain by which a client gets from the genesis roster to the current one. */
@@ -14,6 +18,20 @@ public record EpochChange(CertifiedHeader lastBlock, Roster next) {
         return lastBlock.header().nextRoster().equals(Optional.of(next.hash()))
                 && next.epoch() == ending.epoch() + 1
                 && lastBlock.holds(network, ending);
+    }
+
+    /**
+     * Whether a block of the ending epoch can be in the history. A roster that has handed over has no more say, whatever has become of
+     * its keys. And a rescue may have given up blocks that it had certified, of which the first has the last block's height.
+     */
+    public boolean admits(BlockHeader block) {
+        return block.height() < lastBlock.header().height() || block.equals(lastBlock.header());
+    }
+
+    /** Whether a rescue has ended the epoch. */
+    public boolean isRestart() {
+        BlockHeader last = lastBlock.header();
+        return new Inclusion(Ruling.restart(last.height()).id(), last.position(), Outcome.DONE, List.of()).isIn(last);
     }
 
     public static EpochChange decode(Decoder in) {

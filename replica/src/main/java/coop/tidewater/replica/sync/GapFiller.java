@@ -60,6 +60,7 @@ public final class GapFiller {
             Block block = Decoder.whole(answer, Block::decode);
             MalformedException.require(
                     block.header().height() == height
+                            && gap.flatMap(Gap::end).stream().allMatch(end -> end.admits(block.header()))
                             && certifier.fetchedSkipped(block, gap.orElseThrow().roster()),
                     "not the block that was asked for");
             handedOver.add(height);

@@ -1,0 +1,187 @@
+package coop.tidewater.node.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Reach;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A rescue gives up blocks and pages that the archive has taken. Two nodes stand for the network before it and after it. */
+class RescuedArchiveTest extends WithAnArchive {
+    private static final long RESTART = Segment.BLOCKS + 10;
+
+    private ScriptedNode before;
+    private ScriptedNode after;
+    private CertifiedHeader firstGivenUp;
+
+    /** One segment and one page are common. Two more segments and three pages are given up. */
+    @BeforeEach
+    void split() throws IOException {
+        start(new ScriptedNode());
+        before = node;
+        after = closedAfterwards(ScriptedNode.keepingLittle());
+        List<Action> common = posts(Post.PER_PAGE + 50, "common");
+        for (ScriptedNode each : List.of(after, before)) {
+            node = each;
+            listTheArchive();
+            each.order(common);
+            passTo(RESTART - 1);
+        }
+        firstGivenUp = before.order(List.of(before.payment(1))).block();
+        before.order(posts(3 * Post.PER_PAGE, "given up"));
+        passTo(3 * Segment.BLOCKS);
+    }
+
+    private List<Action> posts(int count, String text) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> node.sign(0, Operation.Publish.of(ScriptedNode.SQUARE, text.getBytes(UTF_8))))
+                .toList();
+    }
+
+    /** The true history gets as high, and has fewer positions and pages. */
+    private Receipt rescue() {
+        node = after;
+        BlockHeader restart = after.ledger.restart().header();
+        after.api.certified(after.ledger.certify(after.signed(restart, 3)));
+        assertThat(restart.height()).isEqualTo(RESTART);
+        Receipt paid = after.order(List.of(after.payment(2))).receipt(0);
+        posts(Post.PER_PAGE + 50, "signed only to pass the numbers");
+        after.order(posts(Post.PER_PAGE, "true"));
+        passTo(3 * Segment.BLOCKS + 1);
+        return paid;
+    }
+
+    @Test
+    void anArchiveThatIsStartedAgainGoesBack() {
+        assertThat(caughtUp().held()).isEqualTo(new Reach(3 * Segment.BLOCKS, 4));
+        Receipt paid = rescue();
+        client = clientOf(after);
+
+        Archiver archiver = caughtUp();
+
+        assertThat(archiver.held()).isEqualTo(new Reach(3 * Segment.BLOCKS, 2));
+        assertHoldsOnlyTheTrueHistory();
+        attestAndDrop(archiver);
+        assertThat(receiptAt(paid)).isEqualTo(paid);
+        assertThat(new Segment((name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), 1)
+                        .allBlocks())
+                .map(Block::certified)
+                .contains(firstGivenUp);
+
+        archive.onWrite = name -> assertThat(name).as("it goes back only once").doesNotStartWith("lines/");
+        caughtUp();
+    }
+
+    /** Its client has seen a position that no node has any more. */
+    @Test
+    void oneThatRunsThroughItAttestsToNothingThatWasGivenUp() throws Exception {
+        LedgerClient ofBoth = clientOf(before, after);
+        var attested = new CompletableFuture<Reach>();
+        var running = new Archiver(
+                archive,
+                Optional.empty(),
+                ofBoth,
+                Optional.of(new Archiver.Attester(ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, action -> {
+                    if (action.operation() instanceof Operation.Attest(Reach reach)
+                            && ofBoth.verifier().rosterCount() > 1
+                            && reach.height() > RESTART) {
+                        attested.complete(reach);
+                    }
+                })));
+        ofBoth.haveSeen(before.ledger.certified().header().position());
+        running.catchUp();
+        opened.remove(before);
+        before.close();
+        rescue();
+
+        closedAfterwards(running.start());
+
+        assertThat(attested.get(120, TimeUnit.SECONDS).pages()).isLessThanOrEqualTo(2);
+        while (!running.held().equals(new Reach(3 * Segment.BLOCKS, 2))) {
+            Thread.sleep(20);
+        }
+        running.close();
+        assertHoldsOnlyTheTrueHistory();
+    }
+
+    @Test
+    void aCrashAtAnyWriteOfGoingBackChangesNothing() {
+        caughtUp();
+        rescue();
+        client = clientOf(after);
+
+        for (int allowed = 0; archive.names().stream().noneMatch(name -> name.contains("passed")); allowed++) {
+            var left = new AtomicInteger(allowed);
+            archive.onWrite = _ -> {
+                if (left.getAndDecrement() <= 0) {
+                    throw new IllegalStateException("a crash");
+                }
+            };
+            var _ = catchThrowable(this::caughtUp);
+        }
+        archive.onWrite = _ -> {};
+        caughtUp();
+
+        assertHoldsOnlyTheTrueHistory();
+    }
+
+    private void assertHoldsOnlyTheTrueHistory() {
+        assertThat(audit().pages()).isEqualTo(2);
+        assertThat(audit().linesHeight()).isEqualTo(3 * Segment.BLOCKS);
+        assertThat(archive.names())
+                .doesNotContain(ArchivedPosts.pageName(2), ArchivedPosts.pageName(3))
+                .noneMatch(name -> new String(archive.bytesOf(name), ISO_8859_1).contains("given up"));
+    }
+
+    @Test
+    void noBlockThatWasGivenUpIsBelievedAnyMore() {
+        rescue();
+        CertifiedHeader later = before.ledger.certified().certified().orElseThrow();
+        var verifier = new Verifier(after.network);
+        verifier.learn(after.ledger.genesis());
+        assertThat(verifier.verified(later)).isPresent();
+
+        verifier.learn(after.ledger.epochChanges(0, 1).getFirst());
+
+        assertThat(verifier.verified(firstGivenUp)).isEmpty();
+        assertThat(verifier.verified(later)).isEmpty();
+        assertThat(after.ledger.vouchesFor(Anchor.of(firstGivenUp))).isFalse();
+        assertThat(verifier.verified(after.ledger.epochChanges(0, 1).getFirst().lastBlock()))
+                .isPresent();
+    }
+
+    @Test
+    void norDoesANodeTakeOneFromAnArchive() {
+        caughtUp();
+        rescue();
+
+        assertThatThrownBy(() -> after.ledger.checkBlockIn(archive, RESTART, new SplittableRandom(1)))
+                .hasMessageContaining("is not the certified one");
+    }
+}
