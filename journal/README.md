@@ -215,6 +215,8 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [archive-13](archive-13-an-unsynced-deletion.md) A loss of power could bring back what an archive had deleted
 - [archive-14](archive-14-zeros-for-a-failed-read.md) The first fix of archive-9 destroyed blocks whose reads failed for a while
 - [archive-15](archive-15-unreadable-roots.md) An unreadable file of a volume's roots stopped an archive's attestations for good
+- [archive-16](archive-16-attesting-to-what-a-rescue-gave-up.md) An archive attested to blocks that a rescue had given up, and the true ones were lost
+- [archive-17](archive-17-the-block-in-a-restarts-place.md) The block whose place a restart had taken was still believed
 - [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
 - [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
 - [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one
@@ -333,6 +335,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [history-12](history-12-an-audit-without-blocks.md) `commons audit` passed a node that had lost blocks
 - [history-13](history-13-a-killed-audit.md) A killed audit left erased texts in the data folder for good
 - [history-14](history-14-blocks-wait-for-long-texts.md) A returning node's blocks waited for long texts, and it fetched each text again and again
+- [history-15](history-15-long-texts-on-thin-links.md) **Open.** On thin links that are full, the last page of long texts can take over two minutes
 - [known-1](known-1-pages-in-31-bits.md) The count of pages ended at 2^31, and the heap grew by 400 MB a year
 - [known-2](known-2-an-undeclared-rollback.md) A machine that is rolled back in a stall, undeclared, forks and is convicted
 - [known-3](known-3-an-enemy-that-reads-and-delays.md) An enemy that both reads tickets and delays honest witnesses keeps an election open. Open

@@ -11,6 +11,6 @@ And for one text that it lacked, it fetched the whole page once more.
 
 **Tests.** `OldPostsTest.noBlockWaitsForLongTextsAndNoTextIsFetchedTwice`, which was seen to fail before, and `FailedSeedsTest.seed73002524...`. The seed now ends after 53 s.
 
-**What is left.** The plan still misses the simulator's two minutes under 2 of those 16 seeds, both times waiting only for older posts. A page of texts comes from one peer, which here can spare some 10 to 40 KB a second. That costs time and no answer, and is in KNOWN-FAULTS.md.
+**What is left.** The plan still misses the simulator's two minutes under 2 of those 16 seeds, both times waiting only for older posts. A page of texts comes from one peer, which here can spare some 10 to 40 KB a second. That costs time and no answer, and is [history-15](history-15-long-texts-on-thin-links.md).
 
 **Cost.** A question for a page may be two bytes longer. An open page with over 32 KiB of texts takes two questions, and its records come twice.

@@ -102,7 +102,8 @@ export class Verifier {
     const { seats } = this.roster(header.epoch);
     const end = this.#change(Number(header.epoch))?.last.header;
     prove(!end || header.height <= end.height, "roster", "it was signed by nodes whose term had ended");
-    const isGivenUp = end?.height === header.height && !equal(blockHash(this.network, header), blockHash(this.network, end));
+    const isGivenUp =
+      end?.height === header.height && !equal(blockHash(this.network, header), blockHash(this.network, end));
     prove(!isGivenUp, "roster", "a rescue has put another block in its place");
     if (certified === this.#lastChecked) return;
     const name = toHex(CertifiedHeader.encode(certified));

@@ -190,7 +190,7 @@ export class Federation {
   }
 
   header(changes: Partial<Header> = {}): Header {
-    return { ...genesisHeader(this.genesis), height: 5n, round: 4n, position: 100n, ...changes };
+    return { ...genesisHeader(this.genesis), height: 4n, round: 3n, position: 100n, ...changes };
   }
 
   /** By default, the fewest that are enough sign, from the end of the roster. */
@@ -209,7 +209,7 @@ export class Federation {
   }
 
   handOver(next: Roster): EpochChange {
-    return { last: this.certify(this.header({ nextRoster: rosterHash(next) })), next };
+    return { last: this.certify(this.header({ height: 5n, round: 4n, nextRoster: rosterHash(next) })), next };
   }
 
   /** The action is the last but one of a block that ends at position 10,000. */

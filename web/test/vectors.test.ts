@@ -112,6 +112,18 @@ function summary(value: Found): string {
   return value.text ? new TextDecoder().decode(value.text) : "erased";
 }
 
+test("a verifier no longer believes the block whose place a restart has taken", async () => {
+  const coops = new Federation(rosterOf(0n, [0, 1, 2, 3]));
+  const verifier = new Verifier(coops.network);
+  await verifier.learnGenesis(coops.genesis);
+  const restart = coops.handOver(rosterOf(1n, [0, 1, 2, 3]));
+  const givenUp = coops.certify(coops.header({ height: restart.last.header.height }));
+  verifier.checkHeader(givenUp);
+  await verifier.learnEpoch(restart);
+  assert.throws(() => verifier.checkHeader(givenUp), /rescue/);
+  verifier.checkHeader(restart.last);
+});
+
 test("a verifier says when the network has certified a version that it does not know", async () => {
   const coops = new Federation(rosterOf(0n, [0, 1, 2, 3]));
   const verifier = new Verifier(coops.network);

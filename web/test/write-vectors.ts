@@ -275,6 +275,7 @@ function answers() {
     answer("below the position asked for", second, proof, REJECTED, at({}), 101),
     answer("without a certificate", second, proof, REJECTED, { header: coops.header(), certificate: undefined }),
     answer("by a roster whose epoch had ended", second, proof, REJECTED, at({ height: 6n })),
+    answer("from the block whose place the end of its epoch has taken", second, proof, REJECTED, at({ height: 5n })),
   ];
 }
 

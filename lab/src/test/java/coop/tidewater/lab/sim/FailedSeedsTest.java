@@ -7,6 +7,7 @@ import coop.tidewater.lab.sim.RandomPlan.Edition;
 import coop.tidewater.replica.host.Counters.Mark;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds that once failed. A seed's run changes with the code, and may no longer meet its bug. Its plan must stay the same,
@@ -138,6 +139,32 @@ class FailedSeedsTest {
     @Test
     void seed73002524BlocksWaitForAPageOfLongPostsOnThinLinks() {
         passes(RandomPlan.of(73_002_524, Edition.NEWEST), "8.465 s to 9.229 s");
+    }
+
+    /** About one seed in six misses the deadline, and which do changes with the code. So it goes on until one has. */
+    @Test
+    @Tag("long")
+    @ExpectedToFail(
+            value = "history-15: a page of long texts comes from one peer, and is begun anew after each snapshot",
+            withExceptions = AssertionError.class)
+    void andUnderOtherSeedsTheirTextsComeInTime() {
+        Plan plan = RandomPlan.of(73_002_524, Edition.NEWEST);
+        for (long seed = 1; seed <= 64; seed++) {
+            var again = new Plan(
+                    seed,
+                    plan.population(),
+                    plan.rules(),
+                    plan.pace(),
+                    plan.topology(),
+                    plan.costs(),
+                    plan.isRealistic(),
+                    plan.startMicros(),
+                    plan.faultWindows(),
+                    plan.watchedNode(),
+                    plan.watchedShare(),
+                    plan.membership());
+            assertThat(Simulation.run(again, 1).violations().toString()).doesNotContain("older posts");
+        }
     }
 
     @Test

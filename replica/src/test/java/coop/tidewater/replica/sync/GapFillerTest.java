@@ -1,0 +1,52 @@
+package coop.tidewater.replica.sync;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.snapshot.Arrears;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.TestNode;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class GapFillerTest {
+    private static final long HEIGHT = 7;
+
+    @Test
+    void theBlockWhosePlaceARestartHasTakenIsNotKept() {
+        var node = new TestNode(4);
+        var filler = new GapFiller(BlockSyncTest.certifierOf(node), new Downloader(node.peers, node, 1 << 20));
+        Block restart = block(Optional.of(node.roster.hash()));
+        var end = new EpochChange(restart.certified(), node.roster);
+        filler.need(Optional.of(new Arrears.Gap(HEIGHT, HEIGHT, node.roster, 1, Optional.of(end))));
+
+        assertThatThrownBy(() -> filler.receive(HEIGHT, bytesOf(block(Optional.empty()))))
+                .isInstanceOf(MalformedException.class);
+        filler.receive(HEIGHT, bytesOf(restart));
+    }
+
+    private static Block block(Optional<Hash> nextRoster) {
+        Hash none = Hash.ZERO;
+        byte[] body = new BlockBody(List.of(), List.of(), Optional.empty()).bytes();
+        var header =
+                new BlockHeader(HEIGHT, 0, HEIGHT, 0, 0, 0, none, none, BlockBody.hashOf(body), none, none, nextRoster);
+        var all = new Certificate(BitSet.valueOf(new long[] {0b1111}), BlsSignature.of(new byte[BlsSignature.BYTES]));
+        return new Block(new CertifiedHeader(header, all), body);
+    }
+
+    private static byte[] bytesOf(Block block) {
+        var out = new Encoder();
+        block.encode(out);
+        return out.toBytes();
+    }
+}
