@@ -217,6 +217,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [archive-15](archive-15-unreadable-roots.md) An unreadable file of a volume's roots stopped an archive's attestations for good
 - [archive-16](archive-16-attesting-to-what-a-rescue-gave-up.md) An archive attested to blocks that a rescue had given up, and the true ones were lost
 - [archive-17](archive-17-the-block-in-a-restarts-place.md) The block whose place a restart had taken was still believed
+- [archive-18](archive-18-an-audit-of-a-damaged-catalogue.md) `commons audit` passed an archive whose catalogue of lines was damaged
 - [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
 - [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
 - [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one

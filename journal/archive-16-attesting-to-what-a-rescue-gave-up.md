@@ -12,7 +12,7 @@ and keeps a copy of the segments that were given up. It signs no attestation whi
 
 **Tests.** `RescuedArchiveTest`: an archive that is started again, one that runs through it, and a crash at each write of going back.
 
-**Rerun.** RERUN
+**Rerun.** The tester's script, with the archive running throughout, exits with 0: all 3,489 later receipts are given, and the audit passes.
 
 **The limits,** all by reading. An attestation that was signed before the rescue can still be ordered after it; the archive has then gone back, and is taking the true blocks. If a block that was given up erased an older post, the archive has blanked that text,
 and may be held up at that page until the post is erased again. If the dropped volume of lines came just after a gap, the nodes must still have the lines that tell its chains. `rescue plan` cannot read an archive.

@@ -26,6 +26,7 @@ public final class LineAudit {
     private final ChainTable stored = new ChainTable();
     private final ChainTable derived = new ChainTable();
     private final Map<Long, Deque<Leap>> leaps = new HashMap<>();
+    private final Map<Long, LineCatalogue.Volume> volumesByHeight = new HashMap<>();
     private Gaps gaps = Gaps.NONE;
     private long height;
     private long checkedHeight;
@@ -41,6 +42,7 @@ public final class LineAudit {
 
     private void follow(ArchiveReader archive, List<LineCatalogue.Volume> volumes) {
         for (LineCatalogue.Volume volume : volumes) {
+            volumesByHeight.put(volume.height(), volume);
             if (volume.height() > height) {
                 stored.follow(
                         ArchivedLines.all(archive, volume),
@@ -80,6 +82,10 @@ public final class LineAudit {
     /** Takes every block that the archive has, in order, and throws at the lines' height if they are not theirs. */
     public void check(Block block) {
         BlockHeader header = block.header();
+        LineCatalogue.Volume ending = volumesByHeight.get(header.height());
+        if (ending != null && (ending.position() != header.position() || ending.timeMillis() != header.timeMillis())) {
+            throw new UnprovedException(ending.name("") + " does not end where the catalogue says");
+        }
         long next = gaps.firstHeldFrom(checkedHeight + 1);
         if (header.height() != next || next > height) {
             return;

@@ -99,6 +99,23 @@ class ArchiveStoresTest extends WithAnArchive {
         };
     }
 
+    /** No hash covers the catalogue, and a node goes by the position and the time at which it says that a volume ends. */
+    @Test
+    void anAuditFindsAVolumeOfLinesThatIsListedWrongly() throws IOException {
+        start(new ScriptedNode());
+        pay();
+        passTo(Segment.BLOCKS);
+        caughtUp();
+
+        // After the number of volumes come the first one's level, height, position and time.
+        for (int offset : List.of(3, 4)) {
+            archive.flip("lines/catalogue", offset);
+            assertThat(catchThrowable(this::audit)).hasMessageContaining("does not end where");
+            archive.flip("lines/catalogue", offset);
+        }
+        assertThat(audit().linesHeight()).isEqualTo(Segment.BLOCKS);
+    }
+
     /** In this language numbers are written with other digits. */
     @Test
     @DefaultLocale("fa")
