@@ -8,6 +8,6 @@ Found by a tester, by reading, as a twin of [archive-16](archive-16-attesting-to
 
 **Fix.** One rule, `EpochChange.admits`: a header is below its epoch's last block, or is that block. It is used by `Verifier`, before its cache, and by `OldHistory`, `Ledger.vouchesFor` and `GapFiller`. The TypeScript verifier and PROTOCOL.md have the same.
 
-**Tests.** `RescuedArchiveTest.noBlockThatWasGivenUpIsBelievedAnyMore` and `norDoesANodeTakeOneFromAnArchive`, `GapFillerTest`, and `vectors.test.ts`.
+**Tests.** `RescuedArchiveTest.noBlockThatWasGivenUpIsBelievedAnyMore` and `norDoesANodeTakeOneFromAnArchive`, `GapFillerTest`, `vectors.test.ts`, and a shared vector. The first three were seen to fail with the old rule.
 
 **Cost.** None. A receipt file of a lost block still verifies by itself, since it carries no later epoch.

@@ -10,4 +10,6 @@ Found by a tester, on real processes, in the fix of [archive-11](archive-11-an-a
 
 **Test.** `ArchiveStoresTest.anAuditFindsAVolumeOfLinesThatIsListedWrongly`, which was seen to fail before.
 
+**Rerun.** The tester's script exits with 0.
+
 **Cost.** None.
