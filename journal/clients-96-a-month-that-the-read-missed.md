@@ -16,3 +16,5 @@ The first three were seen to fail before the fix. The tester's script holds on f
 
 **Cost.** A format and a rule: `Collected` in `Account`, about 7 bytes once an account has paid a rent and at most 67, which no budget counts. `--from` can no longer pay a month a second time; that takes a plain payment, or another name.
 After 16 monthly payments in one month, or if two marks agree, as one pair in 16 million does, a new one must begin with the next month.
+
+**It also costs the way from earlier builds.** The rule changed within version 1, since no network has been founded. A tester started this build on the folders of an earlier one in which a rent had been collected: every node made another block than the certified one, set its ledger aside, and waited for good. A trial network must be founded anew.
