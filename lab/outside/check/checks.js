@@ -5,6 +5,7 @@ import { BATCH_ROWS, isUsed } from '../protocol/proofs.js';
 import { supermajority } from '../protocol/trust.js';
 import { unauthorised } from './authority.js';
 import { Books } from './books.js';
+import { isOfProcessSince } from './history.js';
 import { Model } from './model.js';
 
 const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'frozen', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
@@ -161,7 +162,7 @@ export const checks = {
   *'P6 no answer before catching up'(history) {
     const reads = history.honest('read');
     for (const { node, at, position } of history.all('afresh')) {
-      yield* reads.filter((read) => read.node === node && read.at > at && read.position < position);
+      yield* reads.filter((read) => read.node === node && isOfProcessSince(at, read) && read.position < position);
     }
   },
 

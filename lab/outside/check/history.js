@@ -2,6 +2,9 @@ import { Reader, sha256 } from '../protocol/encoding.js';
 import { paymentsOf } from '../protocol/proofs.js';
 import * as shapes from '../protocol/shapes.js';
 
+/** Whether a reply is of a process that was started then or later. It may be logged long after it came, but a connection ends with its process. */
+export const isOfProcessSince = (startedAt, { connectedAt, at }) => (connectedAt ?? at) > startedAt;
+
 /** A record, sorted out: its entries by kind, and the final order, which is the chain of hashes that leads to the last receipt. */
 export class History {
   #byKind = new Map();

@@ -213,6 +213,10 @@ const plants = {
   },
   'P6 no answer before catching up': {
     'a wiped node answers too soon': (record) => record.add({ kind: 'afresh', node: record.any('read').node, at: 0, position: 2 ** 40 }),
+    'it does so on a connection made as it starts': (record) => {
+      const { node, at, connectedAt = at, position } = record.any('read');
+      record.add({ kind: 'afresh', node, at: connectedAt - 1, position: position + 1 });
+    },
   },
   'P6 no honest node is accused': {
     'an honest node is convicted': (record) => record.change(record.truth.all('block')[0], { accused: [0] }),

@@ -15,6 +15,8 @@ export class Connection {
   isClosed = false;
   /** When a part of a long reply last came. */
   partAt = 0;
+  /** When the node's answer to the handshake was seen. No request is sent before. */
+  openedAt;
   #socket;
   #trust;
   #observer;
@@ -33,7 +35,10 @@ export class Connection {
     this.#socket = new WebSocket(`ws://${address}/v1/stream?rosters=${trust.rosters.length}`, { handshakeTimeout: HANDSHAKE_MILLIS });
     // A machine that loses power closes nothing.
     this.#silence = setTimeout(() => this.#socket.terminate(), SILENCE_MILLIS);
-    this.#socket.on('open', () => this.#flush());
+    this.#socket.on('open', () => {
+      this.openedAt = now();
+      this.#flush();
+    });
     this.#socket.on('error', () => this.#socket.terminate());
     this.#socket.on('close', () => this.#inTurn(() => this.#close()));
     this.#socket.on('message', (message) => {

@@ -1,6 +1,7 @@
 // Beside the faults, every node that does not serve is sent actions that are applied, have lost their numbers or have expired.
 // While one on an old or empty disk is below what the clients had seen, it must neither say that it serves, nor say anything else that rests on its state.
 import { setTimeout as sleep } from 'node:timers/promises';
+import { isOfProcessSince } from '../check/history.js';
 import { operations } from '../protocol/actions.js';
 import { within } from '../record/courier.js';
 import { now } from '../record/log.js';
@@ -44,7 +45,7 @@ export const checks = {
       const behind = caughtUp < 0 ? stood : stood.slice(0, caughtUp);
       yield* behind.filter(({ phase }) => SERVING.includes(phase));
       const words = ['problem', 'closed', 'stateHash', 'entry'].flatMap((kind) => history.honest(kind));
-      yield* words.filter((word) => word.node === node && word.at > since && word.at < behind.at(-1)?.askedAt && !STATELESS.includes(word.code));
+      yield* words.filter((word) => word.node === node && isOfProcessSince(since, word) && word.at < behind.at(-1)?.askedAt && !STATELESS.includes(word.code));
     }
   },
 };
