@@ -450,7 +450,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-16](rescue-16-a-damaged-note-of-ended-epochs.md) One flipped bit in a note kept a node from its seat
 - [rescue-17](rescue-17-an-old-ledger-beside-a-new-log.md) Nodes that had lost only their ledgers began an ended epoch again
 - [rescue-18](rescue-18-one-link-and-no-pulls.md) A node with one link left pulled no events, and the network stopped
-- [rescue-19](rescue-19-a-restart-with-one-link.md) A node that only dials out does not come back from a restart while it lacks a link and the network needs it. Open
+- [rescue-19](rescue-19-a-restart-with-one-link.md) A node that only dials out did not come back from a restart while it lacked a link and the network needed it
 - [rescue-20](rescue-20-a-damaged-file-of-a-rescue.md) Damage to what a rescue keeps in the data folder was believed, or not named
 - [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that had lost only their ledgers answered from the past
 - [rescue-22](rescue-22-a-late-disk-keeps-an-abandoned-branch.md) A disk that turned up after a rescue served the blocks which that had given up

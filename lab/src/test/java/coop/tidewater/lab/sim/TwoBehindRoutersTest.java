@@ -2,10 +2,13 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of four honest nodes, 1 and 2 take no calls. When a third is down, each of them has one link left. */
 class TwoBehindRoutersTest {
@@ -17,13 +20,41 @@ class TwoBehindRoutersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "rescue-19: a node that starts needs two answers, and has one link",
-            withExceptions = AssertionError.class)
     void andAfterOneOfTheTwoIsRestarted() {
         Script script = withOneDown(0).during(5, 6, new SimFault.Crash(List.of(1), false));
 
         assertThat(blocksTowardsTheEnd(script)).isPositive();
+    }
+
+    /** Node 3 stands between the two. It asks with another number, as if it had kept an answer from before the start. */
+    @Test
+    void butNotOnAnOldAnswer() {
+        assertThat(blocksIfPassedOnAs(message -> switch (message) {
+                    case Message.Question(long epoch, int asker, int asked, long _) ->
+                        new Message.Question(epoch, asker, asked, 7);
+                    default -> message;
+                }))
+                .isZero();
+    }
+
+    @Test
+    void norOnOneThatWasChanged() {
+        assertThat(blocksIfPassedOnAs(message -> message instanceof Message.Answer told
+                        ? new Message.Answer(told.question(), 0, Optional.empty(), told.signature())
+                        : message))
+                .isZero();
+    }
+
+    private static long blocksIfPassedOnAs(UnaryOperator<Message> change) {
+        Middleman liar = new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(peer, change.apply(message));
+            }
+        };
+        return blocksTowardsTheEnd(withOneDown(0)
+                .during(4, 16, new SimFault.Lie(List.of(3), "passes on falsely", _ -> liar))
+                .during(5, 6, new SimFault.Crash(List.of(1), false)));
     }
 
     private static Script withOneDown(int down) {

@@ -128,6 +128,12 @@ final class Specimens {
                         new Message.AskHeld(0, event.parents(), true),
                         new Message.Held(0, event.parents(), List.of(event.ref())),
                         new Message.Echo(1),
+                        new Message.Question(0, 1, 2, 3),
+                        new Message.Answer(
+                                new Message.Question(0, 1, 2, 3),
+                                9,
+                                Optional.of(event.signedHeader()),
+                                event.signature()),
                         new Message.ForwardBatch(1, event.payload().items(), false),
                         new Message.Declined(1),
                         new Message.Share(2, 1, NO_SIGNATURE),

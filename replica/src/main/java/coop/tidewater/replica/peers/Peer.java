@@ -20,6 +20,7 @@ public final class Peer {
     public final int id;
 
     private final TokenBucket statuses = new TokenBucket();
+    private final TokenBucket questions = new TokenBucket();
 
     boolean isConnected;
 
@@ -109,6 +110,11 @@ public final class Peer {
 
     public boolean maySendStatus(long nowMillis) {
         return statuses.take(1, nowMillis, STATUSES_PER_SECOND, SAVED_SECONDS * STATUSES_PER_SECOND);
+    }
+
+    /** Or an answer. Apart from its statuses, since it also passes on those of others. */
+    public boolean maySendQuestion(long nowMillis) {
+        return questions.take(1, nowMillis, STATUSES_PER_SECOND, SAVED_SECONDS * STATUSES_PER_SECOND);
     }
 
     /** The token for a status that is about to be sent. Those of one peer ascend, by steps that it cannot foresee. */

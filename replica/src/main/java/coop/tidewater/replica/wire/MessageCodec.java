@@ -4,12 +4,14 @@ import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -33,6 +35,8 @@ final class MessageCodec {
     private static final int CERTIFIED = 13;
     private static final int INVENTORY = 14;
     private static final int PARENTS = 15;
+    private static final int QUESTION = 36;
+    private static final int ANSWER = 37;
     private static final int ASK_OFFER = 20;
     private static final int ASK_EPOCHS = 22;
     private static final int ASK_ADDRESSES = 23;
@@ -89,6 +93,11 @@ final class MessageCodec {
                 status.yourNewest().ifPresent(newest -> newest.encode(out));
                 out.flag(status.votesFirst()).choice(status.witness()).varint(status.token());
             }
+            case Message.Question question -> encodeQuestion(question, out.octet(QUESTION));
+            case Message.Answer answer -> {
+                encodeAnswer(answer.question(), answer.round(), answer.yourNewest(), out.octet(ANSWER));
+                answer.signature().encode(out);
+            }
             case Message.Echo echo -> out.octet(ECHO).varint(echo.token());
             case Message.ForwardBatch batch -> {
                 out.octet(FORWARD_BATCH).varint(batch.number());
@@ -140,6 +149,13 @@ final class MessageCodec {
                         in.flag(),
                         in.choice(Message.Witness.values()),
                         in.varint());
+            case QUESTION -> decodeQuestion(in);
+            case ANSWER ->
+                new Message.Answer(
+                        decodeQuestion(in),
+                        in.varint() - 1,
+                        in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
+                        Signature.decode(in));
             case ECHO -> new Message.Echo(in.varint());
             case FORWARD_BATCH ->
                 new Message.ForwardBatch(in.varint(), in.list(Message.ForwardBatch.MAX_ITEMS, Item::decode), in.flag());
@@ -167,6 +183,23 @@ final class MessageCodec {
             case ASK_PIECE -> new Message.AskPiece(PieceId.decode(in));
             default -> throw new MalformedException("unknown kind of message");
         };
+    }
+
+    private static void encodeQuestion(Message.Question question, Encoder out) {
+        out.varint(question.epoch())
+                .varint(question.asker())
+                .varint(question.asked())
+                .varint(question.nonce());
+    }
+
+    private static Message.Question decodeQuestion(Decoder in) {
+        return new Message.Question(in.varint(), in.varint(Seat.MAX_ID), in.varint(Seat.MAX_ID), in.varint());
+    }
+
+    static void encodeAnswer(Message.Question question, long round, Optional<SignedHeader> yourNewest, Encoder out) {
+        encodeQuestion(question, out);
+        out.varint(round + 1).flag(yourNewest.isPresent());
+        yourNewest.ifPresent(newest -> newest.encode(out));
     }
 
     private static List<EventRef> decodePage(Decoder in) {
