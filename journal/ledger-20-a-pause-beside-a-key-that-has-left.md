@@ -14,4 +14,4 @@ Rejected: keeping in the pause how many votes stood. It changes a format, and a 
 **Test.** `FormerTrusteesTest.aRecoveryIsNotPutOffForEverThoughASpareBackerHasChangedKeys`, which was an expected failure, and the next, which failed too. `aVoteThatWasNotSpareStillVoidsThePause` and those of ledger-19 hold that no delay is cut short. Both models follow the rule.
 In 16,000 random stories of guardians who doubt, lose and regain keys, with 2,482 such drops, no stop unlocked the account and no recovery had less than its delay. That search is not among the tests.
 
-**Cost.** A rule of the ledger has changed. A guardian who adds such a key again must vote again.
+**Cost.** A rule of the ledger has changed, within version 1, so an earlier build's blocks may not be made again. A guardian who adds such a key again must vote again.

@@ -13,6 +13,6 @@ So the answer is as good as one over a link, and as many are needed as before. W
 
 **The first case again.** On real processes receipts went on within 11 s of the restart, with the third node still down. All 823 were kept.
 
-**Cost.** Protocol: two more messages, at most 20 a second from each peer, and a node signs at most 20 answers a second. Liars can use those up, and the node then waits as it did before.
+**Cost.** Protocol: two more messages, which an earlier build takes for malformed, at most 20 a second from each peer, and a node signs at most 20 answers a second. Liars can use those up, and the node then waits as it did before.
 
 **What is left.** The restarted node votes and signs blocks, but answers no client until it has enough links to know that it is current. Its members are served by the others.

@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
                 versions,
                 stopwatch,
                 threads);
-        threads.onHalt(reason -> halted(reason, mesh, data));
+        threads.onHalt(reason -> halted(reason, threads, mesh, data));
 
         long seed = new SecureRandom().nextLong();
         var start = new Start(
@@ -235,7 +235,12 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private static void halted(String reason, Mesh mesh, DataFolder data) {
+    private static void halted(String reason, Threads threads, Mesh mesh, DataFolder data) {
+        if (threads.isStartingAgain()) {
+            LOG.log(WARNING, "stopping to start again: " + reason);
+            mesh.close();
+            return;
+        }
         LOG.log(ERROR, "HALTED: " + reason);
         mesh.close();
         try {
@@ -251,6 +256,10 @@ public final class Node implements AutoCloseable {
 
     void halt(String reason) {
         threads.halt(reason);
+    }
+
+    boolean hasStopped() {
+        return threads.haltReason().isPresent();
     }
 
     /** What was thrown, if that is why the node has halted. */

@@ -27,9 +27,10 @@ record ReplicaHost(
                 : progress.get().waitingFor();
         // A node that halts closes its links, and its progress is the last from before.
         Optional<Progress> linked = progress.filter(_ -> halt.isEmpty());
+        Phase stopped = threads.isStartingAgain() ? Phase.STARTING : Phase.HALTED;
         return new NodeStatus(
                 id,
-                halt.isPresent() ? Phase.HALTED : loop.phase(),
+                halt.isPresent() ? stopped : loop.phase(),
                 halt.or(() -> waitingFor.map("waiting for "::concat)).orElse(""),
                 linked.map(Progress::peersConnected).orElse(0),
                 linked.map(Progress::signers).orElse(0),

@@ -73,7 +73,7 @@ final class Supervisor implements AutoCloseable {
     /** To be called a few times a second. */
     void tend() {
         long free = freeBytes.getAsLong();
-        if (status().phase() != NodeStatus.Phase.HALTED) {
+        if (!node().hasStopped()) {
             report(status());
             if (free < RESERVE_BYTES) {
                 awaitsRoom = true;

@@ -83,6 +83,11 @@ final class Threads implements AutoCloseable {
         return Optional.ofNullable(cause);
     }
 
+    /** Whether they have stopped only for the node to start again, with nothing wrong. */
+    boolean isStartingAgain() {
+        return cause instanceof StrandedException;
+    }
+
     void halt(String reason) {
         isStopped = true;
         halt.complete(reason);

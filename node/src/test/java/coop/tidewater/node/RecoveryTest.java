@@ -218,6 +218,32 @@ class RecoveryTest {
     }
 
     @Test
+    void aNodeThatStartsAgainOfItselfDoesNotSayThatItHasHalted() throws IOException {
+        var effects = new AtomicReference<Effects>();
+        network.start(0, 1, 3);
+        inProcess = new Supervisor(
+                NodeConfig.read(network.node(2).configFile()),
+                false,
+                new Tap() {
+                    @Override
+                    public Effects effects(Parts real) {
+                        effects.set(real.effects());
+                        return real.effects();
+                    }
+                },
+                freeBytes::get);
+        payThrough(2);
+
+        Effects first = effects.get();
+        first.startAgain("it may be needed");
+        assertThat(inProcess.status().phase()).isEqualTo(NodeStatus.Phase.STARTING);
+        inProcess.tend();
+        assertThat(effects.get()).isNotSameAs(first);
+        payThrough(2);
+        assertThat(filesOf(2, "halted")).isEmpty();
+    }
+
+    @Test
     void aFullDiskAndADivergenceStopTheNodeAndItMendsItself() throws Exception {
         var dropsARound = new AtomicBoolean();
         network.start(0, 1, 3);
