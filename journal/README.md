@@ -456,6 +456,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that had lost only their ledgers answered from the past
 - [rescue-22](rescue-22-a-late-disk-keeps-an-abandoned-branch.md) A disk that turned up after a rescue served the blocks which that had given up
 - [rescue-23](rescue-23-a-new-ledgers-folder.md) A ledger on a new disk did not outlast a loss of power
+- [rescue-24](rescue-24-a-late-disk-in-another-epoch-of-the-same-number.md) A late disk whose abandoned blocks change the roster takes its epoch for the network's. Mended in part, and still open
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history

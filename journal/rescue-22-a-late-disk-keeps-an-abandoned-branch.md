@@ -16,4 +16,4 @@ If that is at or below its own newest block, it sets the ledger aside, and comes
 
 **Cost.** The ledger that is set aside may be the only record of the lost receipts, and is emptied after 12 hours like any other. The log says to copy it.
 
-**Not covered.** A branch that was given up and holds a change of roster of its own. By reading, such a node takes its epoch for the network's. Empty its folder.
+**Not covered.** A branch that was given up and holds a change of roster of its own. That is [rescue-24](rescue-24-a-late-disk-in-another-epoch-of-the-same-number.md).

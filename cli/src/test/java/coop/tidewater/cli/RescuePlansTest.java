@@ -49,6 +49,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
@@ -524,6 +525,79 @@ class RescuePlansTest {
         assertThat(said.substring(0, said.indexOf("a rescue has given up"))).doesNotContain("serving");
     }
 
+    @Test
+    void alsoIfThoseBlocksChangeTheRoster() throws Exception {
+        rescueWithoutAChangeOfRoster();
+
+        assertTheLateDiskIsSetAsideUnread();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "rescue-24: one more block of the branch passes for the network's word",
+            withExceptions = ServedWhatWasGivenUp.class)
+    void andALiarHoldsMoreOfThem() throws Exception {
+        rescueWithoutAChangeOfRoster();
+        lendLedger(folder.resolve("later"), LIAR);
+
+        assertTheLateDiskIsSetAsideUnread();
+    }
+
+    private static final class ServedWhatWasGivenUp extends AssertionError {
+        private static final long serialVersionUID = 1;
+
+        ServedWhatWasGivenUp(String answer) {
+            super(answer, null);
+        }
+    }
+
+    /** The others are back on their backups, and nobody remembers the change. So the restart begins a second epoch 1. */
+    private void rescueWithoutAChangeOfRoster() throws IOException {
+        Folders.delete(folder.resolve("net"));
+        copy(folder.resolve("sound"), folder.resolve("net"));
+        describeAgain(LIAR);
+        whileRunning(
+                List.of(
+                        "roster replace @descriptor --as operator3",
+                        "roster approve 0 --as operator0",
+                        "roster approve 0 --as operator1",
+                        newPayment(),
+                        "space post 0 " + POST + " --as alice"),
+                ALL);
+        copy(node(BEST).data(), folder.resolve("late"));
+        whileRunning(List.of(newPayment(), newPayment()), ALL);
+        copy(node(LIAR).data(), folder.resolve("later"));
+
+        Folders.delete(folder.resolve("net"));
+        copy(folder.resolve("sound"), folder.resolve("net"));
+        lendLedger(folder.resolve("late"), BEST);
+        endorseAPlanWithoutTheBest();
+        Stream.of("lock", "sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
+    }
+
+    private void assertTheLateDiskIsSetAsideUnread() throws Exception {
+        Path aside = node(BEST).data().resolve("ledger-damaged");
+        Files.createDirectories(node(BEST).path().resolve("tmp"));
+        String read = "space read 0 --timeout 2 --node http://"
+                + NodeConfig.read(node(BEST).configFile()).api();
+        Process late = node(BEST).start(256, 1);
+        List<Node> running = start(BUT_THE_BEST);
+        try {
+            long endNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+            while (System.nanoTime() < endNanos && !Files.exists(aside)) {
+                String answer = terminal.run("net", read).output();
+                if (answer.contains(POST)) {
+                    throw new ServedWhatWasGivenUp(answer);
+                }
+                Thread.sleep(100);
+            }
+        } finally {
+            late.destroyForcibly().waitFor();
+            running.forEach(Node::close);
+        }
+        assertThat(aside).exists();
+    }
+
     /** If the restart comes to nothing, the next epoch may turn out to have begun long ago, and the node to have signed in it. */
     @Test
     void anEmptiedNodeCountsAsNewOnlyOnceTheRestartIsCertified() throws IOException {
@@ -763,6 +837,17 @@ class RescuePlansTest {
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
 
         assertThat(whileRunning(List.of(newPayment(), "space read 0"), HONEST)).contains(POST);
+    }
+
+    private void describeAgain(int id) throws IOException {
+        NodeKeys next = NodeKeys.read(node(id).keyFile());
+        Seat old = NodeConfig.read(node(id).configFile()).readGenesis().roster().seat(id);
+        var seat =
+                new Seat(id, next.nodeKey().publicKey(), next.blockKey().publicKey(), old.operatorKey(), old.address());
+        HexFile.write(
+                folder.resolve("descriptor"),
+                "",
+                new Candidate(seat, next.blockKey().provePossession())::encode);
     }
 
     private void leaveTheLastCertificatesToTheLiar() throws IOException {

@@ -27,9 +27,14 @@ public final class ReadGate {
     /** A height alone will not do: after a rescue, a ledger that it went without may be higher than the network. */
     private long startingEpoch = Long.MAX_VALUE;
 
+    /** Two chains can share an epoch's number. A new block that is certified on top of the ledger shows that it is on the network's. */
+    private final long unconfirmedHeight;
+
     public ReadGate(Certifier certifier, Peers peers, List<Event> logged) {
         this.certifier = certifier;
         this.peers = peers;
+        this.unconfirmedHeight =
+                certifier.roster().epoch() == 0 ? -1 : certifier.certified().height();
         this.loggedEpoch = logged.stream().mapToLong(Event::epoch).max().orElse(0);
         this.loggedRound = logged.stream()
                 .filter(event -> event.epoch() == loggedEpoch)
@@ -46,6 +51,7 @@ public final class ReadGate {
 
     public boolean isOpen() {
         return !isBehindItsLog()
+                && certifier.certified().height() > unconfirmedHeight
                 && certifier.roster().epoch() >= startingEpoch
                 && certifier.certified().height() >= startingLine.orElse(Long.MAX_VALUE);
     }
