@@ -218,6 +218,8 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [archive-16](archive-16-attesting-to-what-a-rescue-gave-up.md) An archive attested to blocks that a rescue had given up, and the true ones were lost
 - [archive-17](archive-17-the-block-in-a-restarts-place.md) The block whose place a restart had taken was still believed
 - [archive-18](archive-18-an-audit-of-a-damaged-catalogue.md) `commons audit` passed an archive whose catalogue of lines was damaged
+- [archive-19](archive-19-an-abandoned-epoch-in-an-archive.md) An archive kept the blocks of an epoch that a rescue had abandoned, and attested to them
+- [archive-20](archive-20-a-block-of-an-abandoned-epoch.md) A block of an epoch that a rescue has abandoned is still believed. Open
 - [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
 - [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
 - [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one

@@ -69,7 +69,10 @@ final class Restarts {
      * @param released as of the restart, or later
      */
     Reach clearFrom(BlockHeader restart, Reach held, Reach released) {
-        copyGivenUpBlocks(restart);
+        boolean hasGivenUp = hasGivenUpBlocks(Segment.numberOf(restart.height()));
+        if (hasGivenUp) {
+            setAsideBlocks(restart, released.height());
+        }
         for (long epoch = verifier.rosterCount() - 1L; isStored(CheckedArchive.epochName(epoch)); epoch++) {
             store.delete(CheckedArchive.epochName(epoch));
         }
@@ -78,22 +81,42 @@ final class Restarts {
         }
         return new Reach(
                 Math.min(held.height(), Segment.numberOf(restart.height()) * Segment.BLOCKS),
-                Math.min(held.pages(), clearPagesFrom(restart, held.pages(), released.pages())));
+                Math.min(held.pages(), clearPagesFrom(restart, held.pages(), released.pages(), hasGivenUp)));
     }
 
-    /** They may be the only record of the lost receipts. The segments themselves stay until the true ones take their place. */
-    private void copyGivenUpBlocks(BlockHeader restart) {
-        for (long segment = Segment.numberOf(restart.height()); ; segment++) {
+    private boolean hasGivenUpBlocks(long segment) {
+        return bytesOf(segment).stream()
+                .flatMap(bytes -> Segment.remainsOf(bytes).stream())
+                .anyMatch(block -> verifier.isGivenUp(block.header()));
+    }
+
+    private Optional<byte[]> bytesOf(long segment) {
+        return Curator.attempt(() -> store.get(Segment.nameOf(segment)).orElseThrow());
+    }
+
+    /**
+     * They may be the only record of the lost receipts. If they hold the end of an epoch, the later ones may pass for blocks of the new
+     * roster. So the segments after the restart's are deleted unless they are released, the last one first in case of a crash.
+     */
+    private void setAsideBlocks(BlockHeader restart, long releasedHeight) {
+        long first = Segment.numberOf(restart.height());
+        long last = first;
+        while (isStored(Segment.nameOf(last + 1))) {
+            last++;
+        }
+        for (long segment = last; segment >= first; segment--) {
             String name = Segment.nameOf(segment);
-            Optional<byte[]> stored = Curator.attempt(() -> store.get(name).orElseThrow())
-                    .filter(bytes ->
-                            Segment.remainsOf(bytes).stream().anyMatch(block -> verifier.isGivenUp(block.header())));
-            if (stored.isEmpty()) {
-                return;
+            boolean isToGo = segment > first && Segment.firstHeightOf(segment) > releasedHeight;
+            if (isToGo || hasGivenUpBlocks(segment)) {
+                String copy = String.format(Locale.ROOT, "restarts/%09d/%s", restart.epoch(), name);
+                bytesOf(segment).ifPresent(bytes -> {
+                    store.put(copy, bytes);
+                    LOG.log(WARNING, name + " has blocks that a rescue has given up. It is kept as " + copy);
+                    if (isToGo) {
+                        store.delete(name);
+                    }
+                });
             }
-            String copy = String.format(Locale.ROOT, "restarts/%09d/%s", restart.epoch(), name);
-            store.put(copy, stored.get());
-            LOG.log(WARNING, name + " has blocks that a rescue has given up. It is kept as " + copy);
         }
     }
 
@@ -101,7 +124,7 @@ final class Restarts {
      * Gives a number of pages that were full before the restart. A later one may not be full yet, so that no node could replace it when
      * one of its posts is erased. It is deleted unless it proves itself, or is released: then it is full, and may be the only copy.
      */
-    private long clearPagesFrom(BlockHeader restart, long heldPages, long releasedPages) {
+    private long clearPagesFrom(BlockHeader restart, long heldPages, long releasedPages, boolean hasGivenUp) {
         long end = heldPages;
         while (LongStream.range(end, end + Archiver.PAGES_AT_ONCE)
                 .anyMatch(page -> isStored(ArchivedPosts.pageName(page)))) {
@@ -114,7 +137,7 @@ final class Restarts {
             if (provedHeight.filter(height -> height < restart.height()).isPresent()) {
                 break;
             }
-            if (provedHeight.isEmpty() && page >= releasedPages) {
+            if ((hasGivenUp || provedHeight.isEmpty()) && page >= releasedPages) {
                 store.delete(ArchivedPosts.pageName(page));
             }
         }

@@ -28,9 +28,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue gives up blocks and pages that the archive has taken. Two nodes stand for the network before it and after it. */
 class RescuedArchiveTest extends WithAnArchive {
@@ -149,6 +151,80 @@ class RescuedArchiveTest extends WithAnArchive {
         caughtUp();
 
         assertHoldsOnlyTheTrueHistory();
+    }
+
+    /** Its last segment is all of an epoch whose number and keys the true history has too. */
+    private void giveUpTheEndOfAnEpochToo() {
+        before.api.certified(
+                before.ledger.certify(before.signed(before.ledger.restart().header(), 3)));
+        passTo(5 * Segment.BLOCKS);
+    }
+
+    @Test
+    void oneThatIsStartedAgainDropsTheBlocksOfAnAbandonedEpoch() {
+        giveUpTheEndOfAnEpochToo();
+        caughtUp();
+        CertifiedHeader abandoned = before.ledger.certified().certified().orElseThrow();
+        rescue();
+        passTo(5 * Segment.BLOCKS);
+        client = clientOf(after);
+
+        caughtUp();
+
+        assertThat(new Segment(archive, 4).allBlocks().getLast().header())
+                .isEqualTo(after.ledger.certified().header());
+        assertThat(new Segment((name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), 4)
+                        .allBlocks())
+                .map(Block::certified)
+                .contains(abandoned);
+        assertThat(audit().linesHeight()).isEqualTo(5 * Segment.BLOCKS);
+    }
+
+    /** Its client knows an end of the first epoch, so it is not told of the restart. */
+    @Test
+    void oneThatRunsThroughItNeitherAttestsToAnAbandonedEpochNorBuildsOnIt() throws Exception {
+        giveUpTheEndOfAnEpochToo();
+        var outcome = new CompletableFuture<String>();
+        var running = closedAfterwards(new Archiver(
+                archive,
+                Optional.empty(),
+                clientOf(before, after),
+                Optional.of(new Archiver.Attester(
+                        ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, _ -> outcome.complete("attested")))));
+        pay();
+        running.catchUp();
+        opened.remove(before);
+        before.close();
+        rescue();
+        after.order(posts(3 * Post.PER_PAGE, "true"));
+        passTo(5 * Segment.BLOCKS + 2);
+
+        Throwable ofFollowing = catchThrowable(running::catchUp);
+        Logger log = Logger.getLogger(Archiver.class.getName());
+        log.setFilter(line -> {
+            if (line.getMessage().startsWith("archive-attester")) {
+                outcome.complete(line.getMessage());
+            }
+            return true;
+        });
+        closedAfterwards(() -> log.setFilter(null));
+        running.start();
+
+        assertThat(outcome.get(30, TimeUnit.SECONDS)).contains("its block 320 is not the network's");
+        assertThat(ofFollowing).hasMessageContaining("its block 321 is not the network's");
+    }
+
+    @Test
+    @ExpectedToFail(value = "archive-20: a block names its epoch by number only", withExceptions = AssertionError.class)
+    void norIsABlockOfAnAbandonedEpochBelieved() {
+        giveUpTheEndOfAnEpochToo();
+        rescue();
+        var verifier = new Verifier(after.network);
+        verifier.learn(after.ledger.genesis());
+        verifier.learn(after.ledger.epochChanges(0, 1).getFirst());
+
+        assertThat(verifier.verified(before.ledger.certified().certified().orElseThrow()))
+                .isEmpty();
     }
 
     private void assertHoldsOnlyTheTrueHistory() {
