@@ -13,9 +13,9 @@ When it goes back past blocks that were given up, it moves all later segments th
 
 **Tests.** `RescuedArchiveTest.oneThatIsStartedAgainDropsTheBlocksOfAnAbandonedEpoch` and `oneThatRunsThroughItNeitherAttestsToAnAbandonedEpochNorBuildsOnIt`. Both fail without the fix.
 
-**Rerun.** The tester's script, with the archive running throughout, exits with 0: the archive refuses to attest, is started again as its log asks, and goes on. All 4,808 later receipts are given, and the audit passes. That was before the asking again was added.
+**Rerun.** The tester's script, with the archive running throughout, exits with 0: the archive refuses to attest, is started again as its log asks, and goes on. All 3,718 later receipts are given, and the audit passes.
 
 **The limits.** An archive that ran through such a rescue must be started again by hand, and serves the lost blocks until then. The block that it compares with comes from one node, so a liar that has the lost blocks can still deceive it (archive-20).
-By reading, a seed that still holds them holds up the archive that copies it.
+The log says `archive-attester goes on` between two refusals, which misleads. By reading, a seed that still holds them holds up the archive that copies it.
 
 **Cost.** One more request for blocks with each attestation. After such a rescue nothing more is released until the archives have been started again.
