@@ -11,4 +11,6 @@ But the manual says that `HALTED` means a broken invariant or disk, and that the
 
 **Test.** `RecoveryTest.aNodeThatStartsAgainOfItselfDoesNotSayThatItHasHalted`, which was seen to fail without the fix.
 
+**The first case again.** That command keeps every promise now, but no node started again in that run, so it shows little.
+
 **Cost.** None.
