@@ -1,7 +1,6 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -9,6 +8,7 @@ import { fileURLToPath, pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 import { test as base, expect } from "@playwright/test";
 import { Client, Member, type Operation, parseKeyFile, queries, supermajority } from "../src/index.ts";
+import { claimPorts } from "./ports.ts";
 
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const COMMONS = join(ROOT, "commons");
@@ -38,12 +38,13 @@ export class Network {
   id = "";
   readonly #processIds: number[] = [];
   readonly #paused = new Set<number>();
+  readonly #stopped = new AbortController();
   #up: ChildProcess | undefined;
   #port: number | undefined;
   #daysAhead = 0;
 
   async start(nodes: number): Promise<void> {
-    this.#port ??= await freePorts(nodes);
+    this.#port ??= await claimPorts(this.#stopped.signal);
     const options = ["--dir", this.folder, "--nodes", nodes, "--port", this.#port, "--days-ahead", this.#daysAhead];
     const up = spawn(COMMONS, ["up", ...options.map(String)], { stdio: ["ignore", "pipe", "inherit"] });
     this.#up = up;
@@ -87,6 +88,7 @@ export class Network {
     this.stopping.abort();
     for (const node of this.#paused) this.signal(node, "SIGCONT");
     if (this.#up?.kill()) await once(this.#up, "exit");
+    this.#stopped.abort();
     rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
   }
 
@@ -119,20 +121,4 @@ export class Network {
   async commons(...words: string[]): Promise<string> {
     return (await promisify(execFile)(COMMONS, words, { env: { ...process.env, COMMONS_DIR: this.folder } })).stdout;
   }
-}
-
-/** `commons up` takes a run of ports for clients, and the run 1,000 higher for peers. */
-async function freePorts(count: number): Promise<number> {
-  for (;;) {
-    const first = 20_000 + Math.floor(Math.random() * 10_000);
-    const ports = [...Array(count).keys()].flatMap((node) => [first + node, first + 1_000 + node]);
-    if ((await Promise.all(ports.map(isFree))).every(Boolean)) return first;
-  }
-}
-
-function isFree(port: number): Promise<boolean> {
-  return new Promise((resolve) => {
-    const server = createServer().on("error", () => resolve(false));
-    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
-  });
 }
