@@ -50,7 +50,7 @@ class UpgradeTest {
 
         // The liar's approval cannot force the upgrade, and its refusal cannot block it once the deadline has come.
         coops.awaitBack(LIAR);
-        coops.run(LIAR, "roster upgrade 2" + AS_OPERATOR);
+        coops.run(LIAR, "roster upgrade 3" + AS_OPERATOR);
         new Order(new Fault.Withhold(), List.of(LIAR)).giveTo(coops.node(LIAR));
         for (int id = 0; id < LEFT_BEHIND; id++) {
             assertThat(coops.fails(id, "roster approve 0" + AS_OPERATOR)).contains("Install the new release first");
@@ -58,8 +58,8 @@ class UpgradeTest {
             coops.run(id, "roster approve 0" + AS_OPERATOR);
             coops.awaitReceipts();
         }
-        assertThat(coops.run(0, "roster show")).contains("under version 1", "6 of the 7 approvals");
-        coops.run(0, "roster upgrade 2 --grace-days 0" + AS_OPERATOR);
+        assertThat(coops.run(0, "roster show")).contains("under version 2", "6 of the 7 approvals");
+        coops.run(0, "roster upgrade 3 --grace-days 0" + AS_OPERATOR);
         for (int id = 1; id < LEFT_BEHIND; id++) {
             coops.run(id, "roster approve 1" + AS_OPERATOR);
         }
@@ -71,7 +71,7 @@ class UpgradeTest {
         coops.awaitReceipts();
         assertThat(coops.run(0, "roster show"))
                 .as("this command is of the old build")
-                .contains("under version 2", "Install a release");
+                .contains("under version 3", "Install a release");
         new Order(new Fault.Fork(2), List.of(LIAR)).giveTo(coops.node(LIAR));
         while (!coops.run(0, "roster show").contains("has 6 nodes")) {
             coops.awaitReceipts();
@@ -79,7 +79,7 @@ class UpgradeTest {
         install(LEFT_BEHIND);
         coops.awaitReceipts();
 
-        assertThat(coops.node(0).outputFile()).content().contains("node 5, in version 1", "node 5, in version 2");
+        assertThat(coops.node(0).outputFile()).content().contains("node 5, in version 2", "node 5, in version 3");
         List<Paid> paid = coops.stopAndCheck(0, 1, 2, 3, 4, LEFT_BEHIND);
         assertThat(paid)
                 .allSatisfy(each -> assertThat(each.receipt().outcome().succeeded())
@@ -99,15 +99,15 @@ class UpgradeTest {
         return command;
     }
 
-    /** Under version 2 nobody pays more than 2 credits at once, and peers send every bit the other way up. */
+    /** Under version 3 nobody pays more than 2 credits at once, and peers send every bit the other way up. */
     private void compileLaterBuild() throws IOException {
-        String version = patch("protocol/src/main/java/coop/tidewater/protocol/Version.java", "return 1;", "return 2;");
+        String version = patch("protocol/src/main/java/coop/tidewater/protocol/Version.java", "return 2;", "return 3;");
         String rules = patch(
                 "ledger/src/main/java/coop/tidewater/ledger/rules/LedgerRules.java",
                 "Outcome perform(ActingAccount signer, Operation operation) {",
                 """
                 Outcome perform(ActingAccount signer, Operation operation) {
-                if (council.epochRoster().version() >= 2 && operation instanceof Operation.Transfer large && large.amount() > 2) {
+                if (council.epochRoster().version() >= 3 && operation instanceof Operation.Transfer large && large.amount() > 2) {
                     return Outcome.of(Verdict.INSUFFICIENT_FUNDS);
                 }
                 """);
@@ -119,7 +119,7 @@ class UpgradeTest {
                 """
                 private byte[] inverted(byte[] frame, int from) {
                     byte[] copy = frame.clone();
-                    for (int i = from; version >= 2 && i < copy.length; i++) {
+                    for (int i = from; version >= 3 && i < copy.length; i++) {
                         copy[i] ^= -1;
                     }
                     return copy;

@@ -468,7 +468,7 @@ class MembershipTest {
 
     @Test
     void anUpgradeTakesNineTenthsUntilItsDeadlineAndASupermajorityAfterIt() {
-        long proposal = propose(new Change.Upgrade(2, town.nowMillis() + 1_000));
+        long proposal = propose(new Change.Upgrade(3, town.nowMillis() + 1_000));
         approve(proposal, 1, 2, 3, 4, 5);
         assertThat(enact(proposal)).isEqualTo(Verdict.APPROVALS_LACKING);
         town.pass(1_000);
@@ -479,18 +479,18 @@ class MembershipTest {
 
         assertThat(enact(proposal)).isEqualTo(Verdict.DONE);
         assertThat(ledger.roster())
-                .isEqualTo(new Roster(1, 2, town.genesis.roster().seats()));
+                .isEqualTo(new Roster(1, 3, town.genesis.roster().seats()));
     }
 
     @Test
     void aVersionOutlastsOtherChangesAndNeverGoesBack() {
         for (Change change :
-                List.of(new Change.Upgrade(3, Long.MAX_VALUE), new Change.Upgrade(2, 0), new Change.Remove(6))) {
+                List.of(new Change.Upgrade(4, Long.MAX_VALUE), new Change.Upgrade(3, 0), new Change.Remove(6))) {
             long proposal = propose(change);
             approve(proposal, 1, 2, 3, 4, 5, 6);
             assertThat(enact(proposal)).isEqualTo(Verdict.DONE);
         }
-        assertThat(ledger.roster().version()).isEqualTo(3);
+        assertThat(ledger.roster().version()).isEqualTo(4);
         assertThat(ledger.roster().epoch()).isEqualTo(2);
     }
 

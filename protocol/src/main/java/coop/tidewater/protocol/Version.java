@@ -4,22 +4,24 @@ import java.util.Optional;
 
 /**
  * The versions of the protocol that this build speaks. One number covers all that nodes must do alike: the ledger's rules, the
- * ordering rule, and the messages between them. Each epoch has one version, in its roster, so a change is written as a branch on
- * {@code roster.version()}. The ledger keeps its old branches for ever, since old blocks are run again.
+ * ordering rule, and the messages between them. Each epoch has one version, in its roster.
  */
 public final class Version {
+    /** No node of this build runs it. What it stored is still read, and what it certified still verifies. */
     public static final int FIRST = 1;
+
+    public static final int SECOND = 2;
 
     private Version() {}
 
-    /** The oldest that it speaks to peers. It stays at or below the version that running networks are in. */
+    /** The oldest that it runs and speaks to peers, and the one that networks are founded in. */
     public static int oldest() {
-        return FIRST;
+        return SECOND;
     }
 
     /** A method, so that no other class has the number compiled into it. */
     public static int newest() {
-        return 1;
+        return 2;
     }
 
     /** What to tell the user of a build that is too old for that version. */

@@ -64,7 +64,7 @@ public record SharedFolder(Path path) {
         var settings = new Settings(path.resolve("network.conf"));
         String name = settings.required("name", text -> text);
         Instant time = settings.required("time", SharedFolder::pastTime);
-        int version = settings.optional("version", Integer::valueOf).orElse(Version.FIRST);
+        int version = settings.optional("version", Integer::valueOf).orElse(Version.oldest());
         settings.rejectUnread();
         require(
                 version >= Version.oldest() && version <= Version.newest(),

@@ -19,9 +19,9 @@ public final class Roster {
     private final int[] ids;
     private final Hash hash;
 
-    /** Under the first version of the protocol. */
+    /** Under the version that networks are founded in. */
     public Roster(long epoch, List<Seat> seats) {
-        this(epoch, Version.FIRST, seats);
+        this(epoch, Version.oldest(), seats);
     }
 
     public Roster(long epoch, int version, List<Seat> seats) {
