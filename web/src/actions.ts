@@ -1,4 +1,5 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
+
 import { Motion } from "./access.ts";
 import { Seat } from "./blocks.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
@@ -22,6 +23,7 @@ import {
   union,
   varint,
   where,
+  whole,
 } from "./wire.ts";
 
 export const MAX_SPACE_NAME_BYTES = 100;
@@ -188,7 +190,8 @@ export type Action = Decoded<typeof Action>;
 export type Intention = Pick<Action, "signer" | "number" | "expiry" | "operation">;
 
 export async function signAction(network: Uint8Array, key: Signer, intention: Intention): Promise<Action> {
-  const unsigned = { version: VERSION, networkTag: network.slice(0, 4), key: key.publicKey, ...intention };
+  const numbers = { signer: whole(intention.signer), number: whole(intention.number), expiry: whole(intention.expiry) };
+  const unsigned = { version: VERSION, networkTag: network.slice(0, 4), key: key.publicKey, ...intention, ...numbers };
   const signature = await key.sign(concat(text.encode("commons/action/1"), network, Unsigned.encode(bare(unsigned))));
   return { ...unsigned, signature };
 }

@@ -10,6 +10,7 @@ import { type AnyEntry, Payment, type PaymentEntry, type Receipt } from "./recei
 import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
+import { whole } from "./wire.ts";
 
 /** A network makes a block every few seconds even when idle. The rest is room for clocks that are a little off. */
 export const MAX_AGE_MILLIS = 30_000;
@@ -42,7 +43,7 @@ export class Client {
     this.verifier = Verifier.of(network);
     const links = [...new Set(nodes.map(nodeAddress))].map((each) => new NodeLink(each, this.verifier));
     this.nodes = new Nodes(links, leastPatienceMillis);
-    this.#position = position;
+    this.#position = whole(position, "a position");
   }
 
   /** The highest position of any receipt or read so far. No later read reflects a lower one. */
@@ -138,7 +139,7 @@ export class Client {
    * It ends in a mark, or two equal payments that got one number at one moment would be one, with a receipt for each.
    */
   expiryAfter(lifeMillis: number): bigint {
-    const [own, life] = [BigInt(Date.now()), BigInt(lifeMillis)];
+    const [own, life] = [BigInt(Date.now()), whole(lifeMillis, "lifeMillis")];
     const least = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % life));
     const expiry = (least / MARKS + 1n) * MARKS + (nextMark++ % MARKS);
     return expiry < LATEST_TIME ? expiry : LATEST_TIME;

@@ -1,6 +1,7 @@
 import type { NodeLink } from "./node.ts";
 import { type Failover, FailoverPolicy, type Kind } from "./policy.ts";
 import { NoAnswer, SecondBest, Setback } from "./setback.ts";
+import { duration } from "./wire.ts";
 
 const DEFAULT_PATIENCE_MILLIS = 60_000;
 /** A try that is overdue stays open, but not for ever. A node answers an action within 30 s, if only to say nothing. */
@@ -41,7 +42,12 @@ export class Nodes {
     leastPatienceMillis: number,
   ) {
     if (links.length === 0) throw new RangeError("at least one node's address is needed");
-    this.#policy = new FailoverPolicy(links.length, links.length, leastPatienceMillis, Math.random() * 2 ** 31);
+    this.#policy = new FailoverPolicy(
+      links.length,
+      links.length,
+      duration(leastPatienceMillis, "leastPatienceMillis"),
+      Math.random() * 2 ** 31,
+    );
   }
 
   get current(): NodeLink {
@@ -90,7 +96,8 @@ class Attempts<T> {
     private readonly ask: Ask<T>,
     private readonly trying: Trying,
   ) {
-    this.#deadline = now() + (trying.patienceMillis ?? DEFAULT_PATIENCE_MILLIS);
+    const { patienceMillis = DEFAULT_PATIENCE_MILLIS } = trying;
+    this.#deadline = now() + duration(patienceMillis, "patienceMillis");
   }
 
   async result(): Promise<T> {

@@ -1,4 +1,5 @@
 /** Following what is ordered, as it happens or from any position (PROTOCOL.md, section 9). Every entry is verified. */
+
 import { Outcome } from "./actions.ts";
 import { CertifiedHeader } from "./blocks.ts";
 import { type Client, MAX_AGE_MILLIS } from "./client.ts";
@@ -9,7 +10,7 @@ import { queries } from "./queries.ts";
 import { type AnyEntry, entryOf, movementsOf } from "./receipts.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
-import { decode, fromHex, record, varint } from "./wire.ts";
+import { decode, fromHex, record, varint, whole } from "./wire.ts";
 
 /** A feed that brings nothing recent for this long moves to another node, in case this one is keeping actions back. */
 const QUIET_FEED_MILLIS = 20_000;
@@ -28,7 +29,10 @@ export interface Following extends Omit<Trying, "patienceMillis"> {
 
 /** The actions, payments and rulings after a position, in order, each once, through any number of failing nodes, until stopped. */
 export async function* feed(client: Client, after: bigint, following: Following = {}): AsyncGenerator<AnyEntry> {
-  const { signal, onSetback, accounts = [], spaces = [] } = following;
+  const { signal, onSetback } = following;
+  const accounts = (following.accounts ?? []).map((each) => whole(each, "an account"));
+  const spaces = (following.spaces ?? []).map((each) => whole(each, "a space"));
+  after = whole(after, "a position");
   const filter = [...accounts.map((each) => `&account=${each}`), ...spaces.map((each) => `&space=${each}`)].join("");
   if (filter.length > MAX_FILTER_CHARACTERS) {
     throw new RangeError("a feed can follow only about 200 accounts and spaces; use several, or one without a filter");

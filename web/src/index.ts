@@ -56,7 +56,7 @@ export { type Query, queries, type Reading } from "./queries.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
 export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export { rowsOfSheet } from "./sheet.ts";
-export { answerTo, findSpaces, parseAnswer } from "./spaces.ts";
+export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";
 export type { Account, Governance, Space, WholePost } from "./state.ts";
 export {
   beginningOf,

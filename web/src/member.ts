@@ -6,6 +6,7 @@ import type { Trying } from "./failover.ts";
 import { queries } from "./queries.ts";
 import type { Entry } from "./receipts.ts";
 import { nextFreeNumber } from "./state.ts";
+import { whole } from "./wire.ts";
 
 /** How long an action may take to be applied, and so how long its fate can stay in doubt. */
 export const ACTION_LIFE_MILLIS = 5 * 60_000;
@@ -18,7 +19,9 @@ export class Member {
     readonly client: Client,
     readonly account: bigint,
     readonly key: Signer,
-  ) {}
+  ) {
+    this.account = whole(account, "an account");
+  }
 
   /** Keeps clear of the number of an action that was signed in an earlier run, and may still be on its way. */
   reserve({ number }: Action): void {
@@ -36,6 +39,7 @@ export class Member {
 
   /** Gives the first of so many free numbers, which this object will not give again. */
   async takeNumbers(count: number, trying: Trying = {}): Promise<bigint> {
+    whole(count, "a count");
     // An old answer will do if there is no other, so that a wrong clock locks nobody out. At worst the number is taken.
     const [reading] = await this.client.readNewest([queries.account(this.account)], trying);
     const account = reading?.value;

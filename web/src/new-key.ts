@@ -9,7 +9,7 @@ export type NewKey = Decoded<typeof NewKey>;
 
 /** For taking over that account; or, without one, for being enrolled. */
 export async function provePossession(key: Signer, account?: bigint): Promise<NewKey> {
-  const purpose = concat(flag.encode(account !== undefined), varint.encode(account ?? 0n));
+  const purpose = concat(flag.encode(account !== undefined), varint.encode(account === undefined ? 0n : account));
   return { key: key.publicKey, possession: await key.sign(concat(text.encode("commons/new-key/1"), purpose)) };
 }
 

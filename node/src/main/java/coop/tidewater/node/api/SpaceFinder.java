@@ -2,14 +2,17 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.state.Space;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Looks through the spaces' names. It keeps no index, so it costs nothing until somebody asks. */
 final class SpaceFinder {
+    private static final Pattern ACCENTS = Pattern.compile("\\p{InCombiningDiacriticalMarks}");
     /** As many as the workloads have, which takes some milliseconds. */
     private static final int SPACES_PER_ANSWER = 1 << 15;
 
@@ -21,7 +24,7 @@ final class SpaceFinder {
 
     /** The largest come first, since anyone can found a space with another's name. */
     static ObjectNode find(Ledger ledger, String words, long from) {
-        String wanted = words.toLowerCase(Locale.ROOT);
+        String wanted = searchable(words);
         var found = new ArrayList<Found>();
         long number = from;
         for (; number < from + SPACES_PER_ANSWER; number++) {
@@ -29,7 +32,7 @@ final class SpaceFinder {
             if (space.isEmpty()) {
                 break;
             }
-            if (space.get().name().toLowerCase(Locale.ROOT).contains(wanted)) {
+            if (searchable(space.get().name()).contains(wanted)) {
                 found.add(new Found(number, space.get().members()));
             }
         }
@@ -40,5 +43,12 @@ final class SpaceFinder {
                 .mapToLong(Found::number)
                 .forEach(json.putArray("spaces")::add);
         return ledger.space(number).isPresent() ? json.put("next", number) : json;
+    }
+
+    /** Without case or accents, so that "cafe" finds "Café". */
+    private static String searchable(String words) {
+        return ACCENTS.matcher(Normalizer.normalize(words, Normalizer.Form.NFKD))
+                .replaceAll("")
+                .toLowerCase(Locale.ROOT);
     }
 }

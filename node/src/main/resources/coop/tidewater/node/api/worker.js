@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-thyQ6yoP0u9SAjr3qQLpsc0gRW56p7vnqFdRUmnMLVM=";
+const PAGE_HASH = "sha256-3tWihyFC9vFkRHVaPf7bQ9pbNifTfgo5W6Mfpu9T+Tw=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
