@@ -419,7 +419,7 @@ class RescuePlansTest {
                         .forEach(id -> ledger.take(id, donor.piece(id).orElseThrow()));
             }
             assertThat(ledger.certified().header()).isEqualTo(donor.certified().header());
-            assertThatThrownBy(ledger::restart).isInstanceOf(NotHeldException.class);
+            assertThatThrownBy(() -> ledger.restart(Hash.ZERO)).isInstanceOf(NotHeldException.class);
         }
 
         each("offer", HONEST);

@@ -30,11 +30,11 @@ final class Division {
     View viewIfRoundIsRight(Event event, ForkNumbers forkNumbers) {
         long round = event.round();
         boolean atFloor = round == rounds.floor();
-        Lineage lineage = lineage(event.creator(), round, event.parents());
-        Sight own = lineage.sight(round);
-        Sight previous = atFloor ? Sight.blind(rosterSize) : lineage.sight(round - 1);
+        Ancestry ancestry = ancestry(event.creator(), round, event.parents());
+        Sight own = ancestry.sight(round);
+        Sight previous = atFloor ? Sight.blind(rosterSize) : ancestry.sight(round - 1);
         boolean earned = endsRound(previous) && !endsRound(own);
-        return earned || atFloor ? lineage.view(event, own, previous, forkNumbers) : null;
+        return earned || atFloor ? ancestry.view(event, own, previous, forkNumbers) : null;
     }
 
     /** The round of a new event is its parents' highest, or one more. */
@@ -43,8 +43,8 @@ final class Division {
         for (EventRef parent : parents) {
             round = Math.max(round, parent.round());
         }
-        Lineage lineage = lineage(creator, round, parents);
-        Sight own = lineage.sight(round);
+        Ancestry ancestry = ancestry(creator, round, parents);
+        Sight own = ancestry.sight(round);
         if (endsRound(own)) {
             return new Draft(round + 1, 1, true);
         }
@@ -54,7 +54,7 @@ final class Division {
         }
         Outlook before = viewOf(first).outlook();
         boolean endorsesMore = endorsesMore(own, before.own())
-                || (round > rounds.floor() && endorsesMore(lineage.inherited(round - 1), before.previous()));
+                || (round > rounds.floor() && endorsesMore(ancestry.inherited(round - 1), before.previous()));
         return new Draft(round, own.endorsed().size(), endorsesMore);
     }
 
@@ -66,7 +66,7 @@ final class Division {
         return now.endorsed().size() > before.endorsed().size();
     }
 
-    private Lineage lineage(int creator, long round, List<EventRef> parents) {
+    private Ancestry ancestry(int creator, long round, List<EventRef> parents) {
         long lowest = Math.max(round - 1, rounds.floor());
         var views = new ArrayList<View>(parents.size());
         for (EventRef parent : parents) {
@@ -74,7 +74,7 @@ final class Division {
                 views.add(viewOf(parent));
             }
         }
-        return new Lineage(rosterSize, creator, round, views, rounds);
+        return new Ancestry(rosterSize, creator, round, views, rounds);
     }
 
     private View viewOf(EventRef parent) {

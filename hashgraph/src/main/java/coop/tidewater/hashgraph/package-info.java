@@ -3,7 +3,7 @@
  * the five classes below, best read in this order beside docs/ORDER.md and the paper, SWIRLDS-TR-2016-01.
  *
  * <pre>
- * Lineage     see, strongly see
+ * Ancestry    see, strongly see
  * Division    divideRounds
  * Election    decideFame, with a Draw for an election that stays open
  * Ordering    findOrder

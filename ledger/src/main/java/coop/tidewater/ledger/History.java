@@ -14,8 +14,9 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -42,9 +43,13 @@ final class History {
     private final LinkedHashMap<Long, Receipts> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
     private int cachedActions;
 
+    /** As far as it has been read from the disk. */
+    private volatile Lineage lineage;
+
     History(Genesis genesis, WriteBehind disk) {
         this.genesis = genesis;
         this.disk = disk;
+        this.lineage = Lineage.of(genesis);
     }
 
     static void save(CertifiedHeader block, BlockMaker.Link link, Batch batch) {
@@ -131,14 +136,22 @@ final class History {
         return head.size() + Encoder.varintBytes(block.body().length) + block.body().length;
     }
 
-    Roster rosterAfter(BlockHeader block) {
-        return block.nextEpoch() == genesis.roster().epoch()
-                ? genesis.roster()
-                : epochChanges(block.nextEpoch() - 1, 1).stream()
-                        .map(EpochChange::next)
-                        .findFirst()
-                        .orElseThrow(() ->
-                                StoreException.damaged("the roster of epoch " + block.nextEpoch() + " is missing"));
+    /** Up to the epoch of the block after this one. */
+    Lineage lineageAfter(BlockHeader block) {
+        Lineage known = lineage;
+        int lacking = Math.clamp(block.nextEpoch() - known.id().number(), 0, Integer.MAX_VALUE);
+        if (lacking > 0) {
+            try {
+                known = known.thenTrusting(epochChanges(known.id().number(), lacking));
+            } catch (UnprovedException broken) {
+                throw StoreException.damaged(String.valueOf(broken.getMessage()));
+            }
+            if (known.id().number() < block.nextEpoch()) {
+                throw StoreException.damaged("the roster of epoch " + block.nextEpoch() + " is missing");
+            }
+            lineage = known;
+        }
+        return known.upTo(block.nextEpoch());
     }
 
     List<EpochChange> epochChanges(long fromEpoch, int maxCount) {

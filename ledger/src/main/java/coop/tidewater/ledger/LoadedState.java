@@ -25,7 +25,12 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
                 checkpoint.anchor().header().height());
         return Optional.of(new LoadedState(
                 state,
-                new BlockMaker(genesis, state),
+                new BlockMaker(
+                        genesis,
+                        state,
+                        vault.history()
+                                .lineageAfter(checkpoint.anchor().header())
+                                .newest()),
                 index,
                 new Checkpointer(checkpoint, state, vault, index, cadence),
                 new Backfill(state, vault.disk())));

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Post;
@@ -53,7 +54,8 @@ final class RandomHistory {
         this.random = new Random(seed);
         for (int height = 1; height <= blocks; height++) {
             town.pass(random.nextInt(100));
-            var rules = new LedgerRules(naive, town.genesis.discipline(), height, town.nowMillis());
+            var rules = new LedgerRules(
+                    naive, town.genesis.discipline(), EpochId.first(town.genesis.hash()), height, town.nowMillis());
             var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
             for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
                 Action action =

@@ -108,7 +108,7 @@ class ForgedCopyTest {
         }
         Ledger ledger = Ledger.open(invented, store, Runnable::run, new Cadence(1, 1, 1, 1));
         for (int epoch = 0; epoch < epochs; epoch++) {
-            BlockHeader header = ledger.restart().header();
+            BlockHeader header = ledger.restart(Hash.ZERO).header();
             var shares = keys.stream()
                     .map(key -> key.blockKey().sign(header.hash(genesis.hash())))
                     .toList();

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
@@ -69,7 +70,7 @@ class RescuedArchiveTest extends WithAnArchive {
     /** The true history gets as high, and has fewer positions and pages. */
     private Receipt rescue() {
         node = after;
-        BlockHeader restart = after.ledger.restart().header();
+        BlockHeader restart = after.ledger.restart(Hash.ZERO).header();
         after.api.certified(after.ledger.certify(after.signed(restart, 3)));
         assertThat(restart.height()).isEqualTo(RESTART);
         Receipt paid = after.order(List.of(after.payment(2))).receipt(0);
@@ -155,8 +156,8 @@ class RescuedArchiveTest extends WithAnArchive {
 
     /** Its last segment is all of an epoch whose number and keys the true history has too. */
     private void giveUpTheEndOfAnEpochToo() {
-        before.api.certified(
-                before.ledger.certify(before.signed(before.ledger.restart().header(), 3)));
+        before.api.certified(before.ledger.certify(
+                before.signed(before.ledger.restart(Hash.ZERO).header(), 3)));
         passTo(5 * Segment.BLOCKS);
     }
 

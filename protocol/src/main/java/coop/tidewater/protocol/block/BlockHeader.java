@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.block;
 
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -42,6 +44,22 @@ public record BlockHeader(
         network.encode(out);
         encode(out);
         return Hash.of(out);
+    }
+
+    /** The {@link #eventsHash()} of a restart that follows this block. It orders no event, and has its rescue's nonce instead. */
+    public Hash eventsHashOfRestart(Hash nonce) {
+        var out = new Encoder().text("commons/restart/2");
+        eventsHash.encode(out);
+        nonce.encode(out);
+        return Hash.of(out);
+    }
+
+    /** Whether a rescue made this block, to end an epoch that could not go on. */
+    public boolean isRestart() {
+        return endsEpoch()
+                && actionCount == 1
+                && actionsRoot.equals(
+                        Outcome.DONE.leafHash(Ruling.restart(height).id()));
     }
 
     public long firstPosition() {

@@ -14,7 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** What an event endorses and strongly sees, given its parents: the paper's <em>see</em> and <em>strongly see</em>. */
-final class Lineage {
+final class Ancestry {
     private final int rosterSize;
     private final int creator;
     private final long round;
@@ -24,7 +24,7 @@ final class Lineage {
     private int generation;
 
     /** Of the parents, in their order, only those of {@code round} and the round before are given: no other matters. */
-    Lineage(int rosterSize, int creator, long round, List<View> parents, Rounds rounds) {
+    Ancestry(int rosterSize, int creator, long round, List<View> parents, Rounds rounds) {
         this.rosterSize = rosterSize;
         this.creator = creator;
         this.round = round;

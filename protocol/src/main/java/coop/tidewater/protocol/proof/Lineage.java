@@ -1,0 +1,135 @@
+package coop.tidewater.protocol.proof;
+
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The epochs of one history, from the genesis on, each begun by a block that the one before certified. It says which blocks belong
+ * to that history, for nodes, clients and files alike. It never changes.
+ */
+public final class Lineage {
+    private final Genesis genesis;
+    private final List<EpochChange> changes;
+
+    /** By epoch, so there is one more than there are changes. */
+    private final List<Committee> committees;
+
+    private Lineage(Genesis genesis, List<EpochChange> changes, List<Committee> committees) {
+        this.genesis = genesis;
+        this.changes = changes;
+        this.committees = committees;
+    }
+
+    public static Lineage of(Genesis genesis) {
+        return new Lineage(genesis, List.of(), List.of(Committee.of(genesis)));
+    }
+
+    /** @throws UnprovedException naming the first change that does not follow from the epoch before it */
+    public Lineage then(List<EpochChange> more) {
+        Lineage longer = thenTrusting(more);
+        IntStream.range(changes.size(), longer.changes.size())
+                .parallel()
+                .filter(epoch -> !longer.committees
+                        .get(epoch)
+                        .certifies(longer.changes.get(epoch).lastBlock()))
+                .findFirst()
+                .ifPresent(epoch -> {
+                    throw brokenAt(epoch);
+                });
+        return longer;
+    }
+
+    /** As {@link #then}, for changes whose certificates have been checked already. */
+    public Lineage thenTrusting(List<EpochChange> more) {
+        var all = new ArrayList<>(committees);
+        for (EpochChange change : more) {
+            Committee ending = all.getLast();
+            if (!change.fits(ending.roster())) {
+                throw brokenAt(ending.id().number());
+            }
+            all.add(ending.after(change.lastBlock().header(), change.next()));
+        }
+        return new Lineage(
+                genesis, Stream.concat(changes.stream(), more.stream()).toList(), List.copyOf(all));
+    }
+
+    private static UnprovedException brokenAt(long epoch) {
+        return new UnprovedException("epoch " + epoch + " did not certify the roster after it");
+    }
+
+    /** As it was during that epoch. All of it, if it has not come so far. */
+    public Lineage upTo(long epoch) {
+        return epoch >= changes.size()
+                ? this
+                : new Lineage(genesis, changes.subList(0, (int) epoch), committees.subList(0, (int) epoch + 1));
+    }
+
+    public Genesis genesis() {
+        return genesis;
+    }
+
+    /** By the epoch that each ends. */
+    public List<EpochChange> changes() {
+        return changes;
+    }
+
+    public Committee newest() {
+        return committees.getLast();
+    }
+
+    /** Of the newest epoch. */
+    public EpochId id() {
+        return newest().id();
+    }
+
+    public Optional<Committee> committee(long epoch) {
+        return epoch < committees.size() ? Optional.of(committees.get((int) epoch)) : Optional.empty();
+    }
+
+    public boolean contains(EpochId epoch) {
+        return committee(epoch.number()).filter(own -> own.id().equals(epoch)).isPresent();
+    }
+
+    /** Whether the block is of this history: the genesis, or certified in one of its epochs and not past that epoch's end. */
+    public boolean certifies(Anchor block) {
+        return block.certified()
+                .map(this::certifies)
+                .orElseGet(() -> block.header().equals(genesis.header()));
+    }
+
+    public boolean certifies(CertifiedHeader block) {
+        return !endsBefore(block.header())
+                && committee(block.header().epoch())
+                        .filter(signers -> signers.certifies(block))
+                        .isPresent();
+    }
+
+    /** Whether the epoch of that block's number has ended without it. */
+    public boolean endsBefore(BlockHeader block) {
+        return block.epoch() < changes.size()
+                && !changes.get((int) block.epoch()).admits(block);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Lineage lineage && id().equals(lineage.id());
+    }
+
+    @Override
+    public int hashCode() {
+        return id().hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "the lineage of " + id();
+    }
+}
