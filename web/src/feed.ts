@@ -75,6 +75,8 @@ function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: readonly 
   if (accounts.some((account) => parties.includes(account))) return true;
   if (!("action" in entry)) return false;
   const { signer, operation } = entry.action;
+  // An erasure names only its post, so which space that is in is the node's word.
+  if (operation.kind === "erase" && spaces.length > 0) return true;
   const created = operation.kind === "createSpace" ? entry.receipt.inclusion.outcome.created : undefined;
   const space = "space" in operation ? operation.space : created;
   return accounts.includes(signer) || (space !== undefined && spaces.includes(space));

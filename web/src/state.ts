@@ -189,6 +189,7 @@ export const Governance = record({
   lastSuspensionTime: varint,
   paymentsBusyUntilMicros: varint,
   archives: record({
+    // 3 stands for no vote, when more are required than can be lying. 0 is a vote for three.
     required: varint,
     listed: list(record({ account: varint, address: text, attested: Reach, time: varint })),
     released: Reach,

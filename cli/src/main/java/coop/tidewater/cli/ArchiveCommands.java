@@ -11,8 +11,10 @@ import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.RunningArchive;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -88,8 +90,14 @@ final class ArchiveCommands implements Task {
     void show(@Mixin Online online) throws IOException {
         Home home = online.home();
         try (Session session = online.open()) {
-            Archives archives = session.governance().archives();
-            home.say(Words.of(archives) + " (Proved at " + session.asOf() + ".)");
+            Governance governance = session.governance();
+            Archives archives = governance.archives();
+            Roster roster = governance.roster();
+            home.say(Words.of(archives, roster) + " (Proved at " + session.asOf() + ".)");
+            if (archives.required(roster) <= roster.tolerated()) {
+                home.say("By a vote, old history rests on fewer co-ops than the " + (roster.tolerated() + 1)
+                        + " that it takes to include an honest one.");
+            }
             for (Archives.Archive archive : archives.listed()) {
                 home.say("  " + AccountName.of(archive.account()) + " at " + archive.address()
                         + (archive.attestedMillis() == 0

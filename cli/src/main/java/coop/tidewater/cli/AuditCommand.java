@@ -2,6 +2,8 @@ package coop.tidewater.cli;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
@@ -9,6 +11,7 @@ import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.node.archive.ArchiveAudit;
+import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
@@ -21,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -80,11 +84,25 @@ final class AuditCommand implements Task {
         sayLeftOut("the blocks", report.leftOut().blocks());
         sayLeftOut("the pages of posts", report.leftOut().pages());
         sayLeftOut("the statements' lines of the blocks", report.leftOut().lines());
-        if (!report.leftOut().lines().isEmpty()) {
-            home.say(
-                    "Where each account's lines go on from after that is the archive's own word, until a member checks a statement.");
+        if (audit.hasUnprovedChains()) {
+            confirmChains(audit);
         }
         report(report.blocks());
+    }
+
+    private void confirmChains(ArchiveAudit audit) throws IOException {
+        String chains = "Where each account's lines go on from after that is ";
+        if (network != null) {
+            home.say(chains + "the archive's own word. Without --network, the nodes are asked.");
+            return;
+        }
+        Wallet.Network connected = home.wallet().network();
+        try (var nodes = LedgerClient.of(connected.id(), connected.nodes(), Archiver.PATIENCE)) {
+            audit.confirmChains(nodes);
+            home.say(chains + "proved by the nodes.");
+        } catch (CompletionException e) {
+            home.say(chains + "the archive's own word, which no node confirms: " + e.getMessage());
+        }
     }
 
     private void sayLeftOut(String what, Gaps gaps) {

@@ -26,6 +26,12 @@ import java.util.TreeMap;
  */
 final class Pruner {
 
+    /** An archive that has not attested for this long is not waited for. */
+    private static final long ARCHIVE_SILENCE_MILLIS = 120_000;
+
+    /** No archive is waited for once the blocks since a vote take this much, so a lying one cannot fill the disk. */
+    private static final long MAX_BYTES_SINCE_VOTE = 20_000_000_000L;
+
     private final Store store;
     private final WriteBehind disk;
     private final SnapshotStore shelf;
@@ -67,9 +73,10 @@ final class Pruner {
         BlockHeader block = state.anchor().header();
         Reach released = state.certifiedGovernance().archives().released();
         count(block.height(), bytes);
+        Reach unwanted = unwanted(state.certifiedGovernance().archives(), block.timeMillis());
         pruneBlocks(
                 block.height(),
-                released.height(),
+                unwanted.height(),
                 new TreeMap<>(Map.of(block.height(), new Encoder().varint(bytes).toBytes())));
         forgetUnindexedPages();
         releasedPages.put(block.height(), released.pages());
@@ -79,9 +86,30 @@ final class Pruner {
         releasedPages.reversed().values().stream()
                 .skip(Ledger.MIN_SNAPSHOTS)
                 .findFirst()
-                .ifPresent(pages -> prunePosts(state, pages));
+                .ifPresent(pages -> prunePosts(state, Math.min(pages, unwanted.pages())));
         shredder.checkpointed(
                 block.timeMillis(), () -> shelf.blocks().getLast().header().height());
+    }
+
+    /** What is released, but for what only a vote has let go and a listed archive is still fetching. */
+    private Reach unwanted(Archives archives, long nowMillis) {
+        Reach released = archives.released();
+        Reach waived = archives.waived();
+        Archives fetching =
+                archives.keeping(archive -> archive.attestedMillis() > Math.max(0, nowMillis - ARCHIVE_SILENCE_MILLIS));
+        if (fetching.listed().isEmpty() || bytesAbove(waived.height()) > MAX_BYTES_SINCE_VOTE) {
+            return released;
+        }
+        Reach slowest = fetching.attestedBy(fetching.listed().size());
+        return new Reach(
+                released.height() > waived.height() ? released.height() : Math.min(waived.height(), slowest.height()),
+                released.pages() > waived.pages() ? released.pages() : Math.min(waived.pages(), slowest.pages()));
+    }
+
+    private long bytesAbove(long height) {
+        return stretches.tailMap(height, false).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     /** Counts skipped blocks, up to that height, that have been fetched. Gives what to save. */

@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Budget;
@@ -18,8 +19,8 @@ class ArchiveRulesTest {
     private static final long AUTHOR = 3;
     private static final Operation POST = Operation.Publish.unsalted(Town.COMMONS, new byte[10_000]);
 
-    private final Town town = new Town(Budget.BASE.withDiskBytes(25_000, 1000));
-    private final Ledger ledger = town.open();
+    private Town town = new Town(Budget.BASE.withDiskBytes(25_000, 1000));
+    private Ledger ledger = town.open();
 
     @Test
     void historyIsReleasedOnlyAsFarAsEnoughArchivesAttest() {
@@ -39,6 +40,45 @@ class ArchiveRulesTest {
         assertThat(town.vote(ledger, new Change.SetArchive(Town.operator(3), "")))
                 .isEqualTo(Verdict.DONE);
         assertThat(attest(3, 8, 1)).isEqualTo(Verdict.NOT_AN_ARCHIVE);
+    }
+
+    @Test
+    void asManyCoopsAsMayBeLyingReleaseNothing() {
+        foundWithSeats(13);
+        list(0, 1, 2, 3, 4);
+        IntStream.range(0, 4).forEach(seat -> attest(seat, 9, 1));
+        assertThat(released()).isEqualTo(Reach.NOTHING);
+        attest(4, 8, 1);
+        assertThat(released()).isEqualTo(new Reach(8, 1));
+    }
+
+    @Test
+    void theNumberRequiredGrowsWithTheRoster() {
+        foundWithSeats(9);
+        list(0, 1, 2);
+        IntStream.range(0, 3).forEach(seat -> attest(seat, 5, 0));
+        pass(new Change.Admit(Town.candidate(9, "node")));
+        IntStream.range(0, 3).forEach(seat -> attest(seat, 9, 1));
+        assertThat(released()).isEqualTo(new Reach(5, 0));
+    }
+
+    /** Liars who are unseated are no longer among the third that the smaller roster allows for. */
+    @Test
+    void theArchiveOfACoopThatHasLeftDoesNotCount() {
+        foundWithSeats(5);
+        list(0, 1, 4);
+        pass(new Change.Remove(4));
+        IntStream.of(0, 1, 4).forEach(seat -> assertThat(attest(seat, 9, 1)).isEqualTo(Verdict.DONE));
+        assertThat(released()).isEqualTo(Reach.NOTHING);
+    }
+
+    @Test
+    void aVoteCanSettleForThree() {
+        foundWithSeats(13);
+        list(0, 1, 2);
+        pass(new Change.RequireArchives(3));
+        IntStream.range(0, 3).forEach(seat -> attest(seat, 9, 1));
+        assertThat(released()).isEqualTo(new Reach(9, 1));
     }
 
     @Test
@@ -84,8 +124,23 @@ class ArchiveRulesTest {
         return ledger.overQuota(town.action(AUTHOR, operation)).map(OverQuota::quota);
     }
 
+    private void foundWithSeats(int seats) {
+        town = new Town(seats, Genesis.Discipline.STANDARD);
+        ledger = town.open();
+    }
+
+    private void pass(Change change) {
+        long proposal = ledger.governance().proposalCount();
+        town.perform(ledger, Town.operator(0), new Operation.Propose(change));
+        IntStream.range(1, ledger.roster().supermajority())
+                .forEach(seat -> town.perform(ledger, Town.operator(seat), new Operation.Approve(proposal, change)));
+        assertThat(town.perform(ledger, Town.operator(0), new Operation.Enact(proposal, change))
+                        .verdict())
+                .isEqualTo(Verdict.DONE);
+    }
+
     private void list(int... seats) {
-        IntStream.of(seats).forEach(seat -> town.vote(ledger, new Change.SetArchive(Town.operator(seat), ADDRESS)));
+        IntStream.of(seats).forEach(seat -> pass(new Change.SetArchive(Town.operator(seat), ADDRESS)));
     }
 
     private Verdict attest(int seat, long height, long pages) {

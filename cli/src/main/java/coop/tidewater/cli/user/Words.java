@@ -16,6 +16,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
@@ -141,10 +142,11 @@ public final class Words {
         };
     }
 
-    public static String of(Archives archives) {
+    public static String of(Archives archives, Roster roster) {
+        int required = archives.required(roster);
         String counts =
-                "Archives: %d listed, %d required.".formatted(archives.listed().size(), archives.required());
-        return archives.listed().size() < archives.required()
+                "Archives: %d listed, %d required.".formatted(archives.listed().size(), required);
+        return archives.listed().size() < required
                 ? counts
                         + " That is TOO FEW: nodes drop nothing, and co-ops will run out of room. See 'commons archive --help'."
                 : counts + " Nodes may drop " + of(archives.released()) + ".";

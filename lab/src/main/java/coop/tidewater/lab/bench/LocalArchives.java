@@ -43,7 +43,7 @@ final class LocalArchives implements AutoCloseable {
 
     /** Each has an account of its own, after the cast's, in a co-op of its own. */
     void addTo(Founding founding) {
-        Archives archives = Archives.NONE;
+        Archives archives = addresses.isEmpty() ? Archives.NONE : Archives.NONE.requiring(COUNT);
         for (int archive = 0; archive < addresses.size(); archive++) {
             accounts.add(founding.addAccount(Account.member(keyOf(archive).publicKey(), archive, 0)));
             archives = archives.with(new Archives.Archive(accounts.getLast(), "http://" + addresses.get(archive)));

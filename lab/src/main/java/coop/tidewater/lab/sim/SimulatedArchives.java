@@ -49,7 +49,7 @@ final class SimulatedArchives implements ArchiveSource {
 
     /** Fewer of the archives lie than are required. They work for as long as this lasts. */
     record Archiving(List<Kind> kinds, int required) implements SimFault {
-        static final Archiving NONE = new Archiving(List.of(), Archives.NONE.required());
+        static final Archiving NONE = new Archiving(List.of(), 0);
 
         static Archiving of(Plan plan) {
             return plan.faultWindows().stream()
@@ -68,7 +68,7 @@ final class SimulatedArchives implements ArchiveSource {
         }
 
         void addTo(Founding founding) {
-            Archives archives = Archives.NONE.requiring(required);
+            Archives archives = kinds.isEmpty() ? Archives.NONE : Archives.NONE.requiring(required);
             for (int coop = 0; coop < kinds.size(); coop++) {
                 long account = founding.addAccount(Account.member(KEY, coop, 0));
                 archives = archives.with(new Archives.Archive(account, "http://archive" + coop));

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +18,16 @@ import java.util.Map;
 /**
  * Holds an archive's lines against its blocks. Both lead to a chain for each account, and if those are equal then so is every line.
  * The directories and the proofs are checked only for damage: a false one can hide a line from a node, but not get a false one past it.
- * So is the chain from which an account's lines go on after a gap: a false one gets them refused.
+ * No block tells the chain from which an account's lines go on after a gap, so those chains are left {@linkplain #unproved unproved}.
  */
 public final class LineAudit {
     /** An account's stored lines end with one chain, and go on from another. */
     private record Leap(LineChain from, LineChain to, long nextPosition) {}
 
+    /** An account's chain as of its first block after a gap. Only a certified state can confirm it. */
+    public record Claim(long account, LineChain chain) {}
+
+    private final List<Claim> unproved = new ArrayList<>();
     private final ChainTable stored = new ChainTable();
     private final ChainTable derived = new ChainTable();
     private final Map<Long, Deque<Leap>> leaps = new HashMap<>();
@@ -93,7 +98,13 @@ public final class LineAudit {
         gapEnd = next == checkedHeight + 1 ? gapEnd : header.firstPosition() - 1;
         BlockLines lines = BlockLines.of(block);
         lines.accounts().forEach(account -> leapIfDue(account, header.position()));
+        long[] resuming = lines.accounts()
+                .filter(account -> gapEnd > 0 && derived.get(account).chain().position() <= gapEnd)
+                .toArray();
         derived.write(lines);
+        for (long account : resuming) {
+            unproved.add(new Claim(account, derived.get(account).chain()));
+        }
         checkedHeight = next;
         if (next == height) {
             for (long account = 0; account < Math.max(stored.size(), derived.size()); account++) {
@@ -105,6 +116,11 @@ public final class LineAudit {
                 }
             }
         }
+    }
+
+    /** After the last block. */
+    public List<Claim> unproved() {
+        return List.copyOf(unproved);
     }
 
     /** Only lines that were in a gap can be leapt over. */

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.quota.Unarchived;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Archives.Archive;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import java.util.List;
@@ -69,12 +70,15 @@ final class ArchiveRules {
     }
 
     private void set(Archives changed) {
-        Archives archives = changed.releasing(changed.attested());
+        Governance governance = records.governance();
+        // Liars who have lost their seats are not among the third that the roster allows for.
+        Archives counted = changed.keeping(archive -> !governance.hasLeft(coopOf(archive.account())));
+        Archives archives = changed.releasing(counted.attestedBy(changed.required(governance.roster())));
         if (archives.released().covers(archives.tallied())) {
             changeEachCoop(Unarchived::afterRelease);
             archives = archives.talliedAt(now());
         }
-        records.setGovernance(records.governance().withArchives(archives));
+        records.setGovernance(governance.withArchives(archives));
     }
 
     private void changeEachCoop(UnaryOperator<Unarchived> change) {

@@ -170,12 +170,12 @@ final class JsonRecords {
                 .put("supply", governance.supply())
                 .set("proposals", Json.array(governance.proposals(), JsonRecords::proposal))
                 .set("convictions", Json.array(governance.convictions(), JsonRecords::conviction))
-                .set("archives", archives(governance.archives()));
+                .set("archives", archives(governance.archives(), governance.roster()));
     }
 
-    private static ObjectNode archives(Archives archives) {
+    private static ObjectNode archives(Archives archives, Roster roster) {
         return Json.object()
-                .put("required", archives.required())
+                .put("required", archives.required(roster))
                 .set("released", reach(archives.released()))
                 .set(
                         "listed",

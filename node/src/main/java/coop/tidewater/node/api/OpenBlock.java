@@ -3,6 +3,7 @@ package coop.tidewater.node.api;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
+import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Response;
@@ -12,10 +13,14 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Inclusion;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.statement.StatementLine;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,22 +30,32 @@ final class OpenBlock {
     /** No account or space will ever have so high a number, and a subject must leave room for an index beside it. */
     private static final long MAX_SUBJECT = 1 << 29;
 
+    /** The erasures of posts whose records this node does not hold. Every space's feed has them, so that none misses its own. */
+    private static final long UNKNOWN_SPACE = -1;
+
     private final Block block;
+    private final Ledger ledger;
     private final List<BlockBody.Leaf> leaves;
     private @Nullable MerkleTree tree;
     /** A subject in the high half and the index of a leaf about it in the low, sorted. All of the block's followers share it. */
     private long @Nullable [] bySubject;
 
-    private OpenBlock(Block block) {
+    /** The positions of the erasures, by subject. Each costs a read of the disk, so only a space's follower has them looked up. */
+    private @Nullable Map<Long, List<Long>> erasures;
+
+    private OpenBlock(Block block, Ledger ledger) {
+        this.ledger = ledger;
         this.block = block;
         this.leaves = BlockBody.of(block).leaves();
     }
 
     /** @throws ArchivedException if neither this node nor an archive gives the block */
     static OpenBlock at(long position, Ledger ledger, ArchiveSource archives) {
-        return new OpenBlock(ledger.blockAt(position, archives)
-                .orElseThrow(() -> new ArchivedException("a snapshot took this node past position " + position
-                        + ", which the archives have not attested to yet; ask another node")));
+        return new OpenBlock(
+                ledger.blockAt(position, archives)
+                        .orElseThrow(() -> new ArchivedException("a snapshot took this node past position " + position
+                                + ", which the archives have not attested to yet; ask another node")),
+                ledger);
     }
 
     /** What a feed can follow. */
@@ -64,7 +79,9 @@ final class OpenBlock {
     LongStream positionsAfter(long position, long[] subjects) {
         LongStream all = subjects.length == 0
                 ? LongStream.rangeClosed(header().firstPosition(), header().position())
-                : Arrays.stream(subjects).flatMap(this::positionsAbout).sorted().distinct();
+                : LongStream.concat(Arrays.stream(subjects).flatMap(this::positionsAbout), erasuresIn(subjects))
+                        .sorted()
+                        .distinct();
         return all.dropWhile(earlier -> earlier <= position);
     }
 
@@ -76,6 +93,46 @@ final class OpenBlock {
         return Arrays.stream(bySubject, found < 0 ? -found - 1 : found, bySubject.length)
                 .takeWhile(key -> key >>> Integer.SIZE == subject)
                 .map(key -> header().firstPosition() + (int) key);
+    }
+
+    private LongStream erasuresIn(long[] subjects) {
+        long[] spaces =
+                Arrays.stream(subjects).filter(subject -> subject % 2 == 1).toArray();
+        return spaces.length == 0
+                ? LongStream.empty()
+                : LongStream.concat(Arrays.stream(spaces), LongStream.of(UNKNOWN_SPACE))
+                        .flatMap(space -> erasures().getOrDefault(space, List.of()).stream()
+                                .mapToLong(Long::longValue));
+    }
+
+    private synchronized Map<Long, List<Long>> erasures() {
+        if (erasures == null) {
+            var found = new HashMap<Long, List<Long>>();
+            for (int index = 0; index < leaves.size(); index++) {
+                BlockBody.Leaf leaf = leaves.get(index);
+                if (leaf.outcome().succeeded()
+                        && leaf.transaction() instanceof Action action
+                        && action.operation() instanceof Operation.Erase erase) {
+                    found.computeIfAbsent(subjectOfPost(erase.post()), _ -> new ArrayList<>())
+                            .add(header().firstPosition() + index);
+                }
+            }
+            erasures = found;
+        }
+        return erasures;
+    }
+
+    /** The record in an erasure's proof will not do, since the rules do not check a proof that they have no need of. */
+    private long subjectOfPost(long post) {
+        var query = new Query.OfPostRecord(post);
+        try {
+            return ledger.read(query)
+                    .open(query)
+                    .map(record -> spaceAsSubject(record.space()))
+                    .orElse(UNKNOWN_SPACE);
+        } catch (ArchivedException | NotHeldException _) {
+            return UNKNOWN_SPACE;
+        }
     }
 
     private long[] sortedBySubject() {

@@ -110,7 +110,7 @@ public final class ArchiveWatch implements AutoCloseable {
         if (isStalled && !wasStalled) {
             LOG.log(
                     WARNING,
-                    "fewer than " + archives.required() + " of the "
+                    "fewer than " + archives.required(ledger.governance().roster()) + " of the "
                             + archives.listed().size()
                             + " listed archives have attested to anything new for half an hour. Until they do, this node drops nothing, and co-ops"
                             + " run out of room for posts. See 'commons archive show'");

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.Statement;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.lines.LineArchive;
 import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Run;
@@ -29,9 +31,12 @@ import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
@@ -69,6 +74,25 @@ class ReleaseVoteTest extends WithAnArchive {
         assertThat(read(Post.PER_PAGE)).isEqualTo(textOf(Post.PER_PAGE));
         assertThat(read(40 * Post.PER_PAGE - 1)).isEqualTo(textOf(40 * Post.PER_PAGE - 1));
         assertThat(audit().leftOut().pages()).hasToString("0");
+    }
+
+    @Test
+    void nodesWaitForAnArchiveThatIsStillFetchingButNotForOneThatHasStopped() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        passTo(SEGMENT);
+        attestAndDrop(caughtUp());
+        Receipt paid = pay();
+        postPages(1, Post.NONE);
+        vote(new Change.ReleaseHistory());
+        dropWhatIsReleased();
+        assertThat(receiptAt(paid)).isEqualTo(paid);
+        assertThat(read(7)).isEqualTo(textOf(7));
+
+        node.timeMillis += Duration.ofMinutes(3).toMillis();
+        dropWhatIsReleased();
+        assertThatThrownBy(() -> receiptAt(paid)).hasMessageContaining("none gave it");
+        assertThatThrownBy(() -> read(7)).hasMessageContaining("none gave it");
     }
 
     /** As on a node that took a snapshot, applied a few blocks, and took another. */
@@ -437,6 +461,40 @@ class ReleaseVoteTest extends WithAnArchive {
                 archive.flip(name, offset);
             }
         }
+    }
+
+    @Test
+    void theNodesExposeAFalseChainAfterAGap() throws IOException {
+        archivePastAGap();
+        auditWithTheNodes();
+
+        archive.names().stream().filter(name -> name.startsWith("lines/")).forEach(archive::delete);
+        var liar = new LineArchive.Network() {
+            @Override
+            public LineChain chainAt(long account, long position) {
+                LineChain chain = Statement.chainAt(client, account, position);
+                return account == 1 ? new LineChain(chain.position(), Hash.of(textOf(0))) : chain;
+            }
+
+            @Override
+            public Answer account(long account, long minPosition) {
+                return node.ledger.read(new Query.OfAccount(account));
+            }
+
+            @Override
+            public List<Block> blocksFrom(long height) {
+                return node.ledger.blocks(height, Long.MAX_VALUE);
+            }
+        };
+        new LineArchive(archive, liar, LineArchive.Shape.STANDARD).add(0, liar.blocksFrom(SEGMENT + 1));
+        assertThat(audit().linesHeight()).as("the archive alone cannot show it").isEqualTo(2 * SEGMENT);
+        assertThatThrownBy(this::auditWithTheNodes).hasMessageContaining("account 1-95 go on from a false chain");
+    }
+
+    private void auditWithTheNodes() {
+        var audit = new ArchiveAudit(archive, node.network);
+        audit.run(Optional.empty());
+        audit.confirmChains(client);
     }
 
     /** Every block since the vote can be had, here from a seed. But the only node that had their lines has been replaced. */

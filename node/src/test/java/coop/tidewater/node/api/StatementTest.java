@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
@@ -111,6 +112,30 @@ class StatementTest {
             assertThat(quiet.read(entries::add))
                     .isEqualTo(quiet.closingBalance())
                     .isEqualTo(ScriptedNode.BALANCE);
+        }
+    }
+
+    /** Block time never falls, so once clocks have been fast, today's payments are dated later. */
+    @Test
+    void aPeriodIsNotCalledCompleteIfItsPaymentsMayBeDatedLater() {
+        threeDays();
+        node.timeMillis = today + 400 * DAY_MILLIS;
+        node.order(List.of(node.sign(ALICE, new Operation.Transfer(BOB, 777))));
+        try (LedgerClient client = clientOf(node.api.address())) {
+            for (long until : List.of(today + 30 * DAY_MILLIS, today - 1000)) {
+                assertThatThrownBy(() -> Statement.of(client, ALICE, new Statement.Period(0, until)))
+                        .hasMessageContaining("ahead of this device's clock");
+            }
+            assertThat(linesOf(Statement.of(client, ALICE, new Statement.Period(today, Long.MAX_VALUE))))
+                    .as("a period without an end")
+                    .map(StatementLine::change)
+                    .containsExactly(-777L);
+            assertThat(linesOf(Statement.of(client, ALICE, new Statement.Period(0, today - DAY_MILLIS))))
+                    .as("a period that a rightly dated line follows")
+                    .hasSize(6);
+            assertThat(linesOf(Statement.of(client, 7, new Statement.Period(0, today - 1000))))
+                    .as("a period that no line follows")
+                    .isEmpty();
         }
     }
 

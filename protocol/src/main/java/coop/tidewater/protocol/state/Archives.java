@@ -9,6 +9,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,13 +17,18 @@ import java.util.stream.Stream;
 /**
  * Who keeps the old history, and how much of it the nodes may therefore drop.
  *
- * @param required how many of the listed archives must hold a thing before it is released
+ * @param setting how the number of archives that are {@linkplain #required required} is stored
  * @param released what nodes may drop. It never shrinks, since they may have done so
  * @param waived what a vote has released. It may be lost, and no archive is blamed for lacking it
  * @param tallied how far the history went when the co-ops' {@link Unarchived} bytes were last tallied
  */
-public record Archives(int required, List<Archive> listed, Reach released, Reach waived, Reach tallied) {
-    public static final Archives NONE = new Archives(3, List.of(), Reach.NOTHING, Reach.NOTHING, Reach.NOTHING);
+public record Archives(int setting, List<Archive> listed, Reach released, Reach waived, Reach tallied) {
+    /** Version 1 founded every network with this number, whatever its size. So it stands for no vote. */
+    private static final int NO_VOTE = 3;
+
+    private static final int VOTE_FOR_THREE = 0;
+
+    public static final Archives NONE = new Archives(NO_VOTE, List.of(), Reach.NOTHING, Reach.NOTHING, Reach.NOTHING);
     public static final int MAX_LISTED = Roster.MAX_SEATS;
 
     /**
@@ -60,16 +66,25 @@ public record Archives(int required, List<Archive> listed, Reach released, Reach
         return listed.stream().filter(archive -> archive.account == account).findFirst();
     }
 
-    /** What as many archives as are required say that they hold. */
-    public Reach attested() {
-        return new Reach(attestedByEnough(Reach::height), attestedByEnough(Reach::pages));
+    /** How many archives must hold a thing before it is released. Without a vote: more than can be lying, and at least three. */
+    public int required(Roster roster) {
+        return switch (setting) {
+            case NO_VOTE -> Math.max(3, roster.tolerated() + 1);
+            case VOTE_FOR_THREE -> 3;
+            default -> setting;
+        };
     }
 
-    private long attestedByEnough(ToLongFunction<Reach> part) {
+    /** What so many archives say that they hold. */
+    public Reach attestedBy(int count) {
+        return new Reach(attestedBy(count, Reach::height), attestedBy(count, Reach::pages));
+    }
+
+    private long attestedBy(int count, ToLongFunction<Reach> part) {
         return listed.stream()
                 .map(archive -> part.applyAsLong(archive.attested))
                 .sorted(Comparator.reverseOrder())
-                .skip(required - 1L)
+                .skip(count - 1L)
                 .findFirst()
                 .orElse(0L);
     }
@@ -79,32 +94,32 @@ public record Archives(int required, List<Archive> listed, Reach released, Reach
         List<Archive> changed = Stream.concat(without(archive.account).listed.stream(), Stream.of(archive))
                 .sorted(Comparator.comparingLong(Archive::account))
                 .toList();
-        return new Archives(required, changed, released, waived, tallied);
+        return new Archives(setting, changed, released, waived, tallied);
     }
 
     public Archives without(long account) {
-        return new Archives(
-                required,
-                listed.stream().filter(archive -> archive.account != account).toList(),
-                released,
-                waived,
-                tallied);
+        return keeping(archive -> archive.account != account);
     }
 
+    public Archives keeping(Predicate<Archive> isKept) {
+        return new Archives(setting, listed.stream().filter(isKept).toList(), released, waived, tallied);
+    }
+
+    /** As by a vote, so the number no longer follows the roster. */
     public Archives requiring(int count) {
-        return new Archives(count, listed, released, waived, tallied);
+        return new Archives(count == NO_VOTE ? VOTE_FOR_THREE : count, listed, released, waived, tallied);
     }
 
     public Archives releasing(Reach more) {
-        return new Archives(required, listed, released.max(more), waived, tallied);
+        return new Archives(setting, listed, released.max(more), waived, tallied);
     }
 
     public Archives waiving(Reach now) {
-        return new Archives(required, listed, now, now, now);
+        return new Archives(setting, listed, now, now, now);
     }
 
     public Archives talliedAt(Reach now) {
-        return new Archives(required, listed, released, waived, now);
+        return new Archives(setting, listed, released, waived, now);
     }
 
     public static Archives decode(Decoder in) {
@@ -117,7 +132,7 @@ public record Archives(int required, List<Archive> listed, Reach released, Reach
     }
 
     public void encode(Encoder out) {
-        released.encode(out.varint(required).list(listed, Archive::encode));
+        released.encode(out.varint(setting).list(listed, Archive::encode));
         waived.encode(out);
         tallied.encode(out);
     }
