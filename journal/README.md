@@ -186,6 +186,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [352](352-harder-seeds.md) Harder seeds
 - [360](360-an-honest-simulator.md) A simulator that charges for the processor
 - [361](361-limits-and-stages.md) Scenarios with limits, and the stages of the wait
+- [586](586-busy-hosts.md) Busy hosts
 
 ## Other checks
 

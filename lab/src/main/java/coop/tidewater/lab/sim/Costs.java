@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  * @param syncMicros the mean; each sync takes from half of this to one and a half times
  * @param applyMicrosPerItem on the one thread that applies blocks
  */
-record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
+record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting hosts) {
     static final Costs TARGET = new Costs(Micros.ofMillis(3), 6, Noise.TARGET);
 
     /** The links' thread, for a message in or out. */
@@ -70,8 +70,12 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
         this(syncMicros, applyMicrosPerItem, Noise.NONE);
     }
 
+    Costs(long syncMicros, double applyMicrosPerItem, Noise noise) {
+        this(syncMicros, applyMicrosPerItem, noise, Hosting.QUIET);
+    }
+
     Costs with(Noise other) {
-        return new Costs(syncMicros, applyMicrosPerItem, other);
+        return new Costs(syncMicros, applyMicrosPerItem, other, hosts);
     }
 
     /** The replica's thread, to complete an event, add it to the graph, and count the vouches for it. */

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.sim.cpu.Contention;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.lab.sim.store.NodeLog;
@@ -43,6 +44,7 @@ final class Machine implements Clock {
     private final SplittableRandom random;
     private final Port port;
     private final double slowness;
+    private final Contention contention;
 
     private final SendMonitor sendMonitor;
     private final Counts pastCounts = new Counts();
@@ -93,6 +95,7 @@ final class Machine implements Clock {
         Noise noise = world.plan().costs().noise();
         slowness = noise.drawSlowness(random);
         clockOffsetMillis = noise.drawSkewMillis(random);
+        contention = world.plan().costs().hosts().drawContention(random);
     }
 
     void start() {
@@ -395,6 +398,10 @@ final class Machine implements Clock {
 
     double slowness() {
         return slowness;
+    }
+
+    Contention contention() {
+        return contention;
     }
 
     int id() {

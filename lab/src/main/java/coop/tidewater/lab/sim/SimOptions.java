@@ -18,37 +18,46 @@ final class SimOptions {
     @Option(
             names = "--set",
             paramLabel = "FIELD=VALUE",
-            description = "SimOptions: one field of the pace, such as eventMillis=80 or maxOtherParents=16.")
+            description = "One field of the pace, such as eventMillis=80 or maxOtherParents=16.")
     Map<String, String> fields = new LinkedHashMap<>();
 
-    @Option(names = "--judges", description = "SimOptions: whether all judges must descend from an event, or any.")
+    @Option(names = "--judges", description = "Whether all judges must descend from an event, or any.")
     @Nullable
     Judges judges;
 
-    @Option(names = "--depth", description = "SimOptions: the rounds for which an event can still be ordered.")
+    @Option(names = "--depth", description = "The rounds for which an event can still be ordered.")
     @Nullable
     Integer depth;
 
     @Option(
             names = "--sync-millis",
-            description = "SimOptions: the mean time of a disk sync (default: ${DEFAULT-VALUE}).")
+            description = "The mean time of a disk sync (default: ${DEFAULT-VALUE}).")
     double syncMillis = (double) Costs.TARGET.syncMicros() / Micros.PER_MILLI;
 
     @Option(
             names = "--apply-micros",
-            description = "SimOptions: the time to apply one action (default: ${DEFAULT-VALUE}).")
+            description = "The time to apply one action (default: ${DEFAULT-VALUE}).")
     double applyMicros = Costs.TARGET.applyMicrosPerItem();
+
+    // Shows the waits of rented machines, which are about twice those on quiet ones. It is off because the scenarios'
+    // limits and earlier reports are for quiet hosts. Turn it on to foresee a run on real machines. Journal 586.
+    @Option(
+            names = "--hosts",
+            paramLabel = "quiet|busy",
+            description = "Whether each node has its cores to itself (the default), or shares a host that"
+                    + " stalls it now and then, and starves a few.")
+    Hosting hosts = Hosting.QUIET;
 
     // Shows the protocol's own wait, apart from the machines'. That gain was not measured by itself. It is off because
     // it flatters the figures. Turn it on to find where a wait comes from. Journal 360.
     @Option(
             names = "--no-noise",
-            description = "SimOptions: like machines that start at once, never pause, and agree on the time.")
+            description = "Like machines that start at once, never pause, and agree on the time.")
     boolean isQuiet;
 
     // Keeps an attack going for the whole run; there is no gain to measure. It is off because a real network suspends
     // its liars. Turn it on to measure what liars cost while they stay. Journal 080.
-    @Option(names = "--no-suspension", description = "SimOptions: proved liars keep their seats.")
+    @Option(names = "--no-suspension", description = "Proved liars keep their seats.")
     boolean keepsLiars;
 
     Genesis.Discipline discipline() {
@@ -81,6 +90,6 @@ final class SimOptions {
     }
 
     Costs costs() {
-        return new Costs(Micros.ofMillis(syncMillis), applyMicros, isQuiet ? Noise.NONE : Noise.TARGET);
+        return new Costs(Micros.ofMillis(syncMillis), applyMicros, isQuiet ? Noise.NONE : Noise.TARGET, hosts);
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim.cpu;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.ScheduledTask;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * The cores of one running process. While more threads want a core than there are, all of them slow down, and the
@@ -24,6 +25,7 @@ public final class Processor {
     private final Actor actor;
     private final double slowness;
     private final Pauses pauses;
+    private double freeCores = CORES;
     private boolean isAlive = true;
     private int foregroundThreads;
     private int backgroundThreads;
@@ -40,6 +42,22 @@ public final class Processor {
         this.slowness = slowness;
         this.pauses = pauses;
         workUntilPauseMicros = (double) pauses.workMicros().getAsLong();
+    }
+
+    /** From now on others take that much of it. */
+    public void suffer(Contention contention, RandomGenerator random) {
+        freeCores = CORES - contention.systemCores();
+        if (contention.stolenShare() > 0) {
+            stallAgain(0, contention, random);
+        }
+    }
+
+    private void stallAgain(long afterMicros, Contention contention, RandomGenerator random) {
+        later(afterMicros + contention.drawGapMicros(random), () -> {
+            long lengthMicros = contention.drawStallMicros(random);
+            pause(lengthMicros);
+            stallAgain(lengthMicros, contention, random);
+        });
     }
 
     public long nowMicros() {
@@ -59,8 +77,8 @@ public final class Processor {
     public void spend(double workMicros, boolean isBackground, Runnable then) {
         count(isBackground, 1);
         double share = isBackground
-                ? Math.clamp((double) (CORES - foregroundThreads) / backgroundThreads, LEAST_BACKGROUND_SHARE, 1)
-                : Math.min(1, (double) CORES / foregroundThreads);
+                ? Math.clamp((freeCores - foregroundThreads) / backgroundThreads, LEAST_BACKGROUND_SHARE, 1)
+                : Math.min(1, freeCores / foregroundThreads);
         account(workMicros);
         long endMicros = Math.max(nowMicros(), pauseEndMicros) + (long) Math.ceil(workMicros * slowness / share);
         actor.at(endMicros, new Work(isBackground, then));
@@ -79,10 +97,13 @@ public final class Processor {
         workUntilPauseMicros -= workMicros;
         if (workUntilPauseMicros <= 0) {
             workUntilPauseMicros = (double) pauses.workMicros().getAsLong();
-            long lengthMicros = Math.round(pauses.lengthMicros().getAsLong() * slowness);
-            pausedMicros += lengthMicros;
-            pauseEndMicros = Math.max(nowMicros(), pauseEndMicros) + lengthMicros;
+            pause(Math.round(pauses.lengthMicros().getAsLong() * slowness));
         }
+    }
+
+    private void pause(long lengthMicros) {
+        pausedMicros += lengthMicros;
+        pauseEndMicros = Math.max(nowMicros(), pauseEndMicros) + lengthMicros;
     }
 
     /** Over all cores, counting work that has begun as done. */

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.cpu;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.sim.time.Actor;
@@ -80,5 +81,19 @@ class ProcessorTest {
         processor.kill();
 
         assertThat(play()).isEmpty();
+    }
+
+    @Test
+    void aBusyHostKeepsBackItsShareOfTheTime() {
+        var processor = new Processor(actor, 1, NO_PAUSES);
+        processor.suffer(new Contention(0.4, 0), new SplittableRandom(1));
+        var thread = new ThreadPool(processor, 1, false);
+        for (int job = 0; job < 10_000; job++) {
+            thread.run(0, 100_000, note("job"));
+        }
+
+        scheduler.runUntil(1_000_000_000);
+
+        assertThat(ended).hasSizeBetween(5_800, 6_200);
     }
 }

@@ -1,0 +1,37 @@
+package coop.tidewater.lab.sim.cpu;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * What others take of one machine's processor.
+ *
+ * @param stolenShare the share of the time for which the host stalls the whole machine
+ * @param systemCores what the machine itself spends beside the node
+ */
+public record Contention(double stolenShare, double systemCores) {
+    public static final Contention NONE = new Contention(0, 0);
+
+    /** A stall's length is spread evenly between these, on a scale of ratios. */
+    private static final double SHORTEST_STALL_MICROS = 2_000;
+
+    private static final double LONGEST_STALL_MICROS = 400_000;
+
+    private static final double STALL_RATIO = LONGEST_STALL_MICROS / SHORTEST_STALL_MICROS;
+    private static final double MEAN_STALL_MICROS =
+            (LONGEST_STALL_MICROS - SHORTEST_STALL_MICROS) / StrictMath.log(STALL_RATIO);
+
+    long drawStallMicros(RandomGenerator random) {
+        return Math.round(SHORTEST_STALL_MICROS * StrictMath.pow(STALL_RATIO, random.nextDouble()));
+    }
+
+    /** From the end of one stall to the start of the next. */
+    long drawGapMicros(RandomGenerator random) {
+        double meanMicros = MEAN_STALL_MICROS * (1 - stolenShare) / stolenShare;
+        return Math.round(-meanMicros * StrictMath.log(1 - random.nextDouble()));
+    }
+
+    /** How busy the operating system calls the machine while the node does nothing. */
+    public double idleLoad() {
+        return stolenShare + systemCores / Processor.CORES;
+    }
+}
