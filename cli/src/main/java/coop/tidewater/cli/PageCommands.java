@@ -6,21 +6,19 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.HttpGet;
 import coop.tidewater.node.api.PageBundle;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,28 +68,22 @@ final class PageCommands {
                     String published) {
         URI site = URI.create(url.endsWith("/") ? url : url + "/");
         Hash expected = published == null ? PageBundle.hashOf(PageBundle.Part::contents) : Hash.fromHex(published);
-        var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         String origin = site.getScheme() + "://" + site.getAuthority();
-        home.wallet().endpoints(List.of(origin)).getFirst().tls().ifPresent(builder::sslContext);
-        HttpClient http = builder.build();
-        try {
-            var differing = new ArrayList<String>();
-            Hash served = PageBundle.hashOf(part -> {
-                URI address = URI.create(site + part.path());
-                byte[] bytes = get(http, address).orElseThrow(() -> new CommandException("there is no " + address));
-                if (!Arrays.equals(bytes, part.contents())) {
-                    differing.add(part.fileName());
-                }
-                return bytes;
-            });
-            if (!served.equals(expected)) {
-                throw new CommandException("the page at " + site + " is NOT the published one: its hash is " + served
-                        + ", not " + expected + ". Files that differ from this release's: " + differing);
+        Endpoint host = home.wallet().endpoints(List.of(origin)).getFirst();
+        var differing = new ArrayList<String>();
+        Hash served = PageBundle.hashOf(part -> {
+            URI address = URI.create(site + part.path());
+            byte[] bytes = get(host, address).orElseThrow(() -> new CommandException("there is no " + address));
+            if (!Arrays.equals(bytes, part.contents())) {
+                differing.add(part.fileName());
             }
-            get(http, site.resolve(OFFER)).ifPresent(offer -> checkOffer(home.wallet(), offer));
-        } finally {
-            http.shutdownNow();
+            return bytes;
+        });
+        if (!served.equals(expected)) {
+            throw new CommandException("the page at " + site + " is NOT the published one: its hash is " + served
+                    + ", not " + expected + ". Files that differ from this release's: " + differing);
         }
+        get(host, site.resolve(OFFER)).ifPresent(offer -> checkOffer(home.wallet(), offer));
         home.say("The page at " + site + " is the published one, " + expected
                 + ". A host can still serve another to somebody else, or later.");
     }
@@ -109,16 +101,11 @@ final class PageCommands {
         }
     }
 
-    private static Optional<byte[]> get(HttpClient http, URI address) {
-        var body = HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_FILE_BYTES);
+    private static Optional<byte[]> get(Endpoint host, URI address) {
         try {
-            HttpResponse<byte[]> response = http.sendAsync(
-                            HttpRequest.newBuilder(address).build(), body)
-                    .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .join();
-            return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
-        } catch (CompletionException e) {
-            throw new CommandException("cannot fetch " + address + ": " + Words.explain(e), e);
+            return HttpGet.from(host, address.getRawPath(), MAX_FILE_BYTES, Duration.ofSeconds(TIMEOUT_SECONDS));
+        } catch (IOException e) {
+            throw new CommandException("cannot fetch " + address + ": " + e.getMessage(), e);
         }
     }
 }

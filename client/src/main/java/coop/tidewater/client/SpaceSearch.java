@@ -3,11 +3,8 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Space;
-import java.net.URI;
+import java.io.IOException;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
@@ -16,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,43 +44,31 @@ public final class SpaceSearch {
                                 .reversed())
                         .limit(MAX_FOUND)
                         .toList();
-            } catch (CompletionException | JacksonException | IllegalArgumentException _) {
+            } catch (IOException | CompletionException | JacksonException | IllegalArgumentException _) {
                 // The next node may do better.
             }
         }
         throw new LedgerException(Problem.Code.UNREACHABLE, "no node answered the search");
     }
 
-    private static Set<Long> numbersFrom(Endpoint node, String words) {
-        var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        node.tls().ifPresent(builder::sslContext);
-        HttpClient http = builder.build();
-        try {
-            var numbers = new LinkedHashSet<Long>();
-            long from = 0;
-            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-            for (int pages = 0; pages < MAX_PAGES && from >= 0; pages++) {
-                String path = "/v1/spaces?name=" + URLEncoder.encode(words, StandardCharsets.UTF_8) + "&from=" + from;
-                JsonNode page = JsonMapper.shared().readTree(get(http, node.uri(path), deadlineNanos));
-                page.required("spaces")
-                        .valueStream()
-                        .limit(MAX_FOUND)
-                        .mapToLong(JsonNode::asLong)
-                        .filter(number -> number >= 0)
-                        .forEach(numbers::add);
-                from = page.path("next").asLong(-1);
-            }
-            return numbers;
-        } finally {
-            http.shutdownNow();
+    private static Set<Long> numbersFrom(Endpoint node, String words) throws IOException {
+        var numbers = new LinkedHashSet<Long>();
+        long from = 0;
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        for (int pages = 0; pages < MAX_PAGES && from >= 0; pages++) {
+            String path = "/v1/spaces?name=" + URLEncoder.encode(words, StandardCharsets.UTF_8) + "&from=" + from;
+            byte[] answer = HttpGet.from(
+                            node, path, MAX_ANSWER_BYTES, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+                    .orElseThrow(() -> new IOException("it refuses the search"));
+            JsonNode page = JsonMapper.shared().readTree(answer);
+            page.required("spaces")
+                    .valueStream()
+                    .limit(MAX_FOUND)
+                    .mapToLong(JsonNode::asLong)
+                    .filter(number -> number >= 0)
+                    .forEach(numbers::add);
+            from = page.path("next").asLong(-1);
         }
-    }
-
-    private static byte[] get(HttpClient http, URI address, long deadlineNanos) {
-        var body = HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_ANSWER_BYTES);
-        return http.sendAsync(HttpRequest.newBuilder(address).build(), body)
-                .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-                .join()
-                .body();
+        return numbers;
     }
 }

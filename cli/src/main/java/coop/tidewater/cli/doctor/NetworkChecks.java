@@ -2,6 +2,7 @@ package coop.tidewater.cli.doctor;
 
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.NameLookup;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Reading;
 import coop.tidewater.node.config.Address;
@@ -216,7 +217,8 @@ public record NetworkChecks(
 
     private static boolean takesCalls(String address) {
         try (var socket = new Socket()) {
-            socket.connect(Address.parse(address).resolve(), (int) TIMEOUT.toMillis());
+            Address peer = Address.parse(address);
+            socket.connect(NameLookup.addressOf(peer.host(), peer.port()), (int) TIMEOUT.toMillis());
             return true;
         } catch (IOException | IllegalArgumentException e) {
             return false;

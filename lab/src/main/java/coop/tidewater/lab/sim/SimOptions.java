@@ -29,14 +29,10 @@ final class SimOptions {
     @Nullable
     Integer depth;
 
-    @Option(
-            names = "--sync-millis",
-            description = "The mean time of a disk sync (default: ${DEFAULT-VALUE}).")
+    @Option(names = "--sync-millis", description = "The mean time of a disk sync (default: ${DEFAULT-VALUE}).")
     double syncMillis = (double) Costs.TARGET.syncMicros() / Micros.PER_MILLI;
 
-    @Option(
-            names = "--apply-micros",
-            description = "The time to apply one action (default: ${DEFAULT-VALUE}).")
+    @Option(names = "--apply-micros", description = "The time to apply one action (default: ${DEFAULT-VALUE}).")
     double applyMicros = Costs.TARGET.applyMicrosPerItem();
 
     // Shows the waits of rented machines, which are about twice those on quiet ones. It is off because the scenarios'
@@ -50,9 +46,7 @@ final class SimOptions {
 
     // Shows the protocol's own wait, apart from the machines'. That gain was not measured by itself. It is off because
     // it flatters the figures. Turn it on to find where a wait comes from. Journal 360.
-    @Option(
-            names = "--no-noise",
-            description = "Like machines that start at once, never pause, and agree on the time.")
+    @Option(names = "--no-noise", description = "Like machines that start at once, never pause, and agree on the time.")
     boolean isQuiet;
 
     // Keeps an attack going for the whole run; there is no gain to measure. It is off because a real network suspends

@@ -50,13 +50,14 @@ final class Http {
     static HttpResponse chunked(String contentType) {
         var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         HttpUtil.setTransferEncodingChunked(response, true);
+        response.headers().set("x-accel-buffering", "no"); // Or a proxy holds each piece back until its buffer is full.
         return described(response, contentType);
     }
 
     static FullHttpResponse preflight() {
         var response = whole(200, "text/plain", new byte[0]);
         response.headers()
-                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST")
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Content-Type, Last-Event-ID")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MEMORY_SECONDS);
         return response;

@@ -3,6 +3,8 @@ package coop.tidewater.node.config;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
 
 /** A host and a port, as written in a configuration or a roster. The host's name is looked up only when it is used. */
 public record Address(String host, int port) {
@@ -22,9 +24,16 @@ public record Address(String host, int port) {
                 text.substring(0, colon), Settings.wholeNumber(1, MAX_PORT).apply(text.substring(colon + 1)));
     }
 
-    /** May wait for a name server. */
+    /** Where to listen. May wait for a name server. */
     public InetSocketAddress resolve() throws UnknownHostException {
-        return new InetSocketAddress(InetAddress.getByName(host), port);
+        return resolveAll().getFirst();
+    }
+
+    /** Where to call: any of them may be dead. May wait for a name server. */
+    public List<InetSocketAddress> resolveAll() throws UnknownHostException {
+        return Arrays.stream(InetAddress.getAllByName(host))
+                .map(address -> new InetSocketAddress(address, port))
+                .toList();
     }
 
     @Override

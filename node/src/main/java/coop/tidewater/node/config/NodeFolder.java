@@ -29,6 +29,12 @@ public record NodeFolder(Path path) {
     /** Compiling then takes half as long, and the code is no slower: journal 181. */
     private static final List<String> MODEST_INLINING = List.of("-XX:InlineSmallCode=600", "-XX:FreqInlineSize=100");
 
+    /** By these the launcher has the native libraries loaded from the program's own folder. */
+    private static final List<String> NATIVE_LIBRARY_PROPERTIES = List.of(
+            "java.library.path",
+            "supranational.blst.jniResource",
+            "com.amazon.corretto.crypto.provider.useExternalLib");
+
     public NodeFolder {
         path = path.toAbsolutePath().normalize();
     }
@@ -102,6 +108,9 @@ public record NodeFolder(Path path) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(heapOptions(heapMegabytes, cores));
         command.addAll(MODEST_INLINING);
+        NATIVE_LIBRARY_PROPERTIES.stream()
+                .filter(name -> System.getProperty(name) != null)
+                .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + cores,
                 "-XX:+UseCompactObjectHeaders",

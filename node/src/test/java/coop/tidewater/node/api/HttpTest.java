@@ -260,4 +260,21 @@ class HttpTest extends OverHttp {
                         "cannot serve clients on 127.0.0.1:%d",
                         node.api.address().getPort());
     }
+
+    @Test
+    void headIsAnsweredAsGetIsButWithoutTheBody() throws Exception {
+        for (String path : List.of("/health", "/ready", "/", "/v1/accounts/0", "/v1/feed", "/nothing", "/metrics")) {
+            HttpResponse<String> head = http.send(to(path).HEAD().build(), BodyHandlers.ofString());
+
+            assertThat(head.statusCode()).as(path).isEqualTo(path.equals("/nothing") ? 404 : 200);
+            assertThat(head.body()).as(path).isEmpty();
+        }
+    }
+
+    @Test
+    void aStreamedAnswerTellsAProxyNotToBufferIt() {
+        var response = post("/v1/batch", "[{\"get\": \"/v1/accounts/0\"}]").join();
+
+        assertThat(response.headers().firstValue("x-accel-buffering")).contains("no");
+    }
 }

@@ -1,11 +1,16 @@
 package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.cert.Certificate;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +54,32 @@ class TlsTest {
     void whatIsNotTlsIsHungUpOn() throws IOException {
         try (RawClient client = RawClient.from(0, 0, node.api.address())) {
             assertThat(client.get("/v1/status").status()).isZero();
+        }
+    }
+
+    @Test
+    void aRenewedCertificateIsTakenUpOnlyWithItsKey(@TempDir Path folder) throws Exception {
+        var renewed = new TestCertificate(folder);
+        Certificate before = served();
+
+        replace(certificate.files.certificate(), renewed.files.certificate());
+        assertThat(served()).isEqualTo(before);
+        assertThatThrownBy(() -> new ApiTls(certificate.files)).hasMessageContaining("does not belong");
+
+        replace(certificate.files.key(), renewed.files.key());
+        assertThat(served()).isNotEqualTo(before);
+    }
+
+    private static void replace(Path file, Path with) throws IOException {
+        Files.write(file, Files.readAllBytes(with));
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1));
+    }
+
+    private Certificate served() throws Exception {
+        try (RawClient client =
+                TestCertificate.secure(RawClient.from(0, 0, node.api.address()), certificate.newDevice("TLSv1.3"))) {
+            assertThat(client.get("/health").status()).isEqualTo(200);
+            return ((SSLSocket) client.socket()).getSession().getPeerCertificates()[0];
         }
     }
 }
