@@ -12,7 +12,9 @@ final class StageMetrics {
             .help("The stages of the wait for a receipt, for a sample of the actions taken here")
             .labelNames("stage")
             .classicOnly()
-            .classicUpperBounds(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5)
+            .classicUpperBounds(
+                    0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.8, 1, 1.25, 1.5, 2, 3, 5, 10,
+                    30)
             .withoutExemplars()
             .build();
 

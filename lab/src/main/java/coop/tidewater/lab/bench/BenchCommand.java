@@ -10,6 +10,7 @@ import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.played.PlayedNodes;
+import coop.tidewater.lab.report.Grade;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.protocol.Genesis;
@@ -34,7 +35,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "bench",
         description = "Runs a workload against node processes on this machine, and checks every promise.",
-        footer = "It exits with 0 only if every promise was kept. For separate machines, see 'commons fleet'.")
+        footer = Grade.HELP + " For separate machines, see 'commons fleet'.")
 public final class BenchCommand implements Callable<Integer> {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
     /** A signal, or a change at the proxy, has taken effect within this. */
@@ -182,7 +183,7 @@ public final class BenchCommand implements Callable<Integer> {
                     output.progress("the archives hold " + archives.held());
                 });
                 List<Outage> outages = timeline.outages(deeds.lateSeconds() + SETTLING_SECONDS, 0);
-                return clients.each((machine, share) -> machine.check(performances.get(share), outages));
+                return clients.each((machine, share) -> machine.check(performances.get(share), outages, Instant.MAX));
             } finally {
                 faults.cancel(true);
             }

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import static java.util.stream.Collectors.toMap;
+
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
@@ -39,6 +41,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +65,7 @@ final class ClientMachine implements AutoCloseable {
 
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+    private static final ShareRecord.Order NO_ORDER = new ShareRecord.Order(0, 0, 0, Map.of());
 
     private final BenchPlan plan;
     private final List<NodeAccess> endpoints;
@@ -76,6 +80,7 @@ final class ClientMachine implements AutoCloseable {
     private final Driver driver;
     private final NodeWatch watch;
     private List<List<Harm>> harms = List.of();
+    private long connectionsOpened;
 
     ClientMachine(
             BenchPlan plan,
@@ -152,6 +157,9 @@ final class ClientMachine implements AutoCloseable {
                 performance = driver.run(plan.faults(), clock, watch::sampleNow, progress);
             }
             harms = abusers.await();
+            connectionsOpened = connections.opened()
+                    + devices.map(Devices::connectionsOpened).orElse(0L);
+            performance.comebacks().forEach(watch::requireServed);
             return performance;
         }
     }
@@ -167,7 +175,20 @@ final class ClientMachine implements AutoCloseable {
         history.sent(actionId, ClientHistory.Nature.MUST_SUCCEED, Double.NaN);
     }
 
-    ShareRecord check(Performance performance, List<Outage> outages) throws InterruptedException {
+    /** What was measured, and found so far. It may be asked for while the check is under way on another thread. */
+    ShareRecord unchecked(Performance performance, String why) {
+        List<Map<String, Long>> abuses =
+                harms.stream().map(ClientMachine::countsOf).toList();
+        return record(
+                performance,
+                abuses,
+                NO_ORDER,
+                Arrays.stream(Promise.values()).collect(toMap(promise -> promise, _ -> why)));
+    }
+
+    /** @param laggardsDeadline a node that is still catching up by then is left unchecked */
+    ShareRecord check(Performance performance, List<Outage> outages, Instant laggardsDeadline)
+            throws InterruptedException {
         List<Integer> firstEntries = new ArrayList<>();
         for (List<Harm> ofOneAbuser : harms) {
             firstEntries.add(history.size());
@@ -175,12 +196,22 @@ final class ClientMachine implements AutoCloseable {
         }
         firstEntries.add(history.size());
         progress.accept("checking %,d actions against the final order".formatted(history.size()));
-        long connectionsOpened =
-                connections.opened() + devices.map(Devices::connectionsOpened).orElse(0L);
         devices.ifPresent(Devices::close);
         OrderCheck check = new OrderCheck(history, findings);
-        ShareRecord.Order order = checkOrder(check, outages, performance.tally());
+        ShareRecord.Order order = checkOrder(check, outages, performance.tally(), laggardsDeadline);
         watch.finish();
+        List<Map<String, Long>> abuses = IntStream.range(0, harms.size())
+                .mapToObj(abuser ->
+                        achieved(harms.get(abuser), check, firstEntries.get(abuser), firstEntries.get(abuser + 1)))
+                .toList();
+        return record(performance, abuses, order, findings.unchecked());
+    }
+
+    private ShareRecord record(
+            Performance performance,
+            List<Map<String, Long>> abuses,
+            ShareRecord.Order order,
+            Map<Promise, String> unchecked) {
         return new ShareRecord(
                 plan.networkName(),
                 stage.network().toString(),
@@ -190,13 +221,12 @@ final class ClientMachine implements AutoCloseable {
                 performance.payouts(),
                 performance.comebacks().stream().map(watch::recovery).toList(),
                 watch.costs(performance.endSeconds()),
-                IntStream.range(0, harms.size())
-                        .mapToObj(abuser -> achieved(
-                                harms.get(abuser), check, firstEntries.get(abuser), firstEntries.get(abuser + 1)))
-                        .toList(),
+                abuses,
                 connectionsOpened,
                 order,
-                findings.violations());
+                findings.violations(),
+                unchecked,
+                watch.peakStages());
     }
 
     @Override
@@ -220,9 +250,14 @@ final class ClientMachine implements AutoCloseable {
                         endpoints.get(node).link()));
     }
 
-    private static Map<String, Long> achieved(List<Harm> harms, OrderCheck check, int fromEntry, int toEntry) {
+    private static Map<String, Long> countsOf(List<Harm> harms) {
         Map<String, Long> counts = new TreeMap<>();
         harms.forEach(harm -> harm.counts().forEach((deed, count) -> counts.merge(deed, count, Long::sum)));
+        return counts;
+    }
+
+    private static Map<String, Long> achieved(List<Harm> harms, OrderCheck check, int fromEntry, int toEntry) {
+        Map<String, Long> counts = countsOf(harms);
         counts.put("actions_ordered", (long) check.orderedAmong(fromEntry, toEntry));
         counts.put("actions_succeeded", (long) check.succeededAmong(fromEntry, toEntry));
         return counts;
@@ -250,21 +285,21 @@ final class ClientMachine implements AutoCloseable {
         return asked.response().handle((response, _) -> response != null);
     }
 
-    private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages, Tally tally)
+    private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages, Tally tally, Instant laggardsDeadline)
             throws InterruptedException {
         NodeAudit audit = new NodeAudit(stage, connections, findings);
         long finalPosition = Math.max(history.highestPosition(), audit.highestPosition());
-        List<Integer> current = audit.awaitNodesAt(finalPosition);
+        List<Integer> current = audit.awaitNodesAt(finalPosition, laggardsDeadline);
         Optional<Genesis> genesis = verifier.genesis();
         if (current.isEmpty() || genesis.isEmpty()) {
             for (Promise unchecked :
                     List.of(Promise.P1, Promise.P2, Promise.P3, Promise.P8, Promise.CREDITS_CONSERVED)) {
-                findings.add(
+                findings.leaveUnchecked(
                         unchecked,
                         "no node serves position %d, so there is no final order to check against"
                                 .formatted(finalPosition));
             }
-            return new ShareRecord.Order(0, 0, 0, Map.of());
+            return NO_ORDER;
         }
         progress.accept("%d nodes serve position %,d".formatted(current.size(), finalPosition));
         audit.compareStateHashes(current, finalPosition);

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.crowd.Share;
+import coop.tidewater.lab.report.Grade;
 import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.WorkloadException;
@@ -21,7 +22,7 @@ import tools.jackson.core.JacksonException;
 @Command(
         name = "merge",
         description = "Merges the client machines' records into the report that 'commons bench' gives.",
-        footer = "It exits with 0 only if every promise was kept.")
+        footer = Grade.HELP)
 final class FleetMergeCommand implements Callable<Integer> {
     @Mixin
     private PlanOptions planOptions;

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.bench;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Reading;
 import coop.tidewater.lab.check.Balances;
@@ -14,9 +16,10 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -55,35 +58,50 @@ final class NodeAudit {
                 .orElse(0);
     }
 
-    /** Waits for every honest node to prove that it has reached the position, and returns those that did. */
-    List<Integer> awaitNodesAt(long position) throws InterruptedException {
-        List<Integer> behind = new ArrayList<>(honestNodes());
-        long closest = -1;
-        for (Instant deadline = Instant.now().plus(PATIENCE);
-                Instant.now().isBefore(deadline);
-                Thread.sleep(POLL_PERIOD)) {
-            var readings =
-                    behind.stream().map(node -> hasReached(node, position)).toList();
-            List<Integer> asked = List.copyOf(behind);
-            behind = IntStream.range(0, asked.size())
-                    .filter(index -> !readings.get(index).join())
-                    .mapToObj(asked::get)
-                    .toList();
-            if (behind.isEmpty()) {
-                break;
+    /**
+     * Waits for every honest node to prove that it has reached the position, and returns those that did. One that has stopped
+     * coming closer breaks a promise. One that is still on its way at the deadline is only left unchecked.
+     */
+    List<Integer> awaitNodesAt(long position, Instant deadline) throws InterruptedException {
+        Map<Integer, Approach> behind = new TreeMap<>();
+        honestNodes().forEach(node -> behind.put(node, new Approach(-1, Instant.now())));
+        do {
+            Map<Integer, CompletableFuture<Optional<Response.Status>>> statuses = new TreeMap<>();
+            Map<Integer, CompletableFuture<Boolean>> arrivals = new TreeMap<>();
+            long leftSeconds =
+                    Math.max(1, deadline.getEpochSecond() - Instant.now().getEpochSecond());
+            for (int node : behind.keySet()) {
+                statuses.put(
+                        node, orEmpty(client(node).status()).completeOnTimeout(Optional.empty(), leftSeconds, SECONDS));
+                arrivals.put(node, hasReached(node, position).completeOnTimeout(false, leftSeconds, SECONDS));
             }
-            long progress = behind.stream()
-                    .flatMap(node -> orEmpty(client(node).status()).join().stream())
-                    .mapToLong(status -> Math.min(status.position(), position))
-                    .sum();
-            if (progress != closest) {
-                closest = progress;
-                deadline = Instant.now().plus(PATIENCE);
+            arrivals.forEach(
+                    (node, arrival) -> behind.compute(node, (_, approach) -> arrival.join() ? null : approach));
+            statuses.forEach((node, status) -> status.join()
+                    .ifPresent(said -> behind.computeIfPresent(
+                            node, (_, approach) -> approach.at(Math.min(said.position(), position)))));
+            Thread.sleep(POLL_PERIOD);
+        } while (!behind.values().stream().allMatch(Approach::hasStopped)
+                && Instant.now().isBefore(deadline));
+        behind.forEach((node, approach) -> {
+            if (!approach.hasStopped()) {
+                findings.leaveUnchecked(
+                        Promise.P6, "node " + node + " had not caught up when the time for that ran out");
+            } else if (stage.share().owns(node)) {
+                nodeCheck.neverReached(node, position);
             }
+        });
+        return honestNodes().stream().filter(node -> !behind.containsKey(node)).toList();
+    }
+
+    private record Approach(long position, Instant since) {
+        Approach at(long newPosition) {
+            return newPosition == position ? this : new Approach(newPosition, Instant.now());
         }
-        behind.stream().filter(stage.share()::owns).forEach(node -> nodeCheck.neverReached(node, position));
-        List<Integer> left = behind;
-        return honestNodes().stream().filter(node -> !left.contains(node)).toList();
+
+        boolean hasStopped() {
+            return since.plus(PATIENCE).isBefore(Instant.now());
+        }
     }
 
     /** A node that lags relays reads to a peer, so it must also say that its own ledger is there. */

@@ -4,16 +4,18 @@ import static java.util.stream.Collectors.toMap;
 
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.report.NodeUsage;
+import coop.tidewater.lab.report.StageTimes;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoublePredicate;
 import java.util.regex.Pattern;
 
 /** Reads one node's /metrics every second, and more often while it comes back from a fault. Its totals run on through restarts. */
@@ -35,16 +37,20 @@ final class NodeMeter {
     private final HttpRequest request;
     private final RunClock clock;
     private final List<Double> faultEndSeconds;
-    private final List<NodeUsage.Sample> samples = new ArrayList<>();
+    private final List<NodeUsage.Sample> samples = new CopyOnWriteArrayList<>();
     private final Semaphore requested = new Semaphore(0);
+    private final DoublePredicate isPeak;
     private final Thread thread;
     private volatile boolean isStopping;
     private NodeUsage.Totals earlierLives = NodeUsage.Totals.NONE;
     private NodeUsage.Totals previous = NodeUsage.Totals.NONE;
+    private StageTimes previousStages = StageTimes.NONE;
+    private volatile StageTimes peakStages = StageTimes.NONE;
     private int restarts;
     private boolean answeredLast;
 
-    NodeMeter(HttpClient http, URI metrics, RunClock clock, List<Double> faultEndSeconds) {
+    NodeMeter(HttpClient http, URI metrics, RunClock clock, List<Double> faultEndSeconds, DoublePredicate isPeak) {
+        this.isPeak = isPeak;
         this.http = http;
         this.clock = clock;
         this.faultEndSeconds = faultEndSeconds;
@@ -62,12 +68,19 @@ final class NodeMeter {
         sampleNow();
     }
 
-    NodeUsage usage() throws InterruptedException {
+    void awaitStop() throws InterruptedException {
         thread.join();
-        return new NodeUsage(samples);
     }
 
-    /** Whether the node answered the last time. Ask only after {@link #usage}. */
+    NodeUsage usage() {
+        return new NodeUsage(List.copyOf(samples));
+    }
+
+    StageTimes peakStages() {
+        return peakStages;
+    }
+
+    /** Whether the node answered the last time. Ask only after {@link #awaitStop}. */
     boolean answeredLast() {
         return answeredLast;
     }
@@ -113,8 +126,15 @@ final class NodeMeter {
                 sum(metrics, "commons_api_sent_bytes_total"));
         if (totals.cpuSeconds() < previous.cpuSeconds() || totals.sentBytes() < previous.sentBytes()) {
             earlierLives = previous.plus(earlierLives);
+            previousStages = StageTimes.NONE;
             restarts++;
         }
+        StageTimes stages = StageTimes.in(metrics);
+        if (isPeak.test(clock.seconds())) {
+            StageTimes soFar = peakStages;
+            peakStages = soFar.plus(stages.minus(previousStages));
+        }
+        previousStages = stages;
         previous = totals;
         samples.add(new NodeUsage.Sample(
                 clock.seconds(),

@@ -5,6 +5,7 @@ import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.report.NodeUsage;
 import coop.tidewater.lab.report.ShareRecord;
+import coop.tidewater.lab.report.StageTimes;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.node.config.Address;
@@ -22,7 +23,6 @@ final class NodeWatch implements AutoCloseable {
     private final NodeCheck check;
     private final HttpClient http;
     private final Map<Integer, NodeMeter> meters = new TreeMap<>();
-    private final Map<Integer, NodeUsage> usages = new TreeMap<>();
 
     NodeWatch(BenchPlan plan, NodeCheck check) {
         this.plan = plan;
@@ -43,7 +43,14 @@ final class NodeWatch implements AutoCloseable {
                         http,
                         URI.create((plan.workload().hasDevices() ? "https://" : "http://") + api + "/metrics"),
                         clock,
-                        faultEnds));
+                        faultEnds,
+                        this::isPeak));
+    }
+
+    private boolean isPeak(double seconds) {
+        int peak = plan.workload().peakPhase();
+        return plan.workload().startSeconds(peak) < seconds
+                && seconds <= plan.workload().startSeconds(peak + 1);
     }
 
     void sampleNow(int node) {
@@ -53,7 +60,7 @@ final class NodeWatch implements AutoCloseable {
     void finish() throws InterruptedException {
         meters.values().forEach(NodeMeter::stop);
         for (var meter : meters.entrySet()) {
-            usages.put(meter.getKey(), meter.getValue().usage());
+            meter.getValue().awaitStop();
             if (!plan.workload().abusers().isEmpty() && plan.faults().isHonest(meter.getKey())) {
                 checkSurvival(meter.getKey(), meter.getValue().answeredLast());
             }
@@ -61,18 +68,27 @@ final class NodeWatch implements AutoCloseable {
     }
 
     List<NodeUsage.Cost> costs(double endSeconds) {
-        return usages.values().stream()
-                .map(usage -> usage.cost(plan.workload(), endSeconds))
+        return meters.values().stream()
+                .map(meter -> meter.usage().cost(plan.workload(), endSeconds))
                 .toList();
+    }
+
+    StageTimes peakStages() {
+        return meters.values().stream().map(NodeMeter::peakStages).reduce(StageTimes.NONE, StageTimes::plus);
+    }
+
+    void requireServed(Performance.Comeback comeback) {
+        if (comeback.servedSeconds().isEmpty()) {
+            check.neverServedAgain(
+                    comeback.node(),
+                    plan.workload().faults().get(comeback.fault()).name());
+        }
     }
 
     ShareRecord.Recovery recovery(Performance.Comeback comeback) {
         Fault fault = plan.workload().faults().get(comeback.fault());
         NodeUsage usage = usageOf(comeback.node());
         double served = usage.servingFrom(comeback.servedSeconds().orElse(Double.POSITIVE_INFINITY));
-        if (comeback.servedSeconds().isEmpty()) {
-            check.neverServedAgain(comeback.node(), fault.name());
-        }
         return new ShareRecord.Recovery(
                 comeback.fault(),
                 served - fault.endSeconds(),
@@ -111,6 +127,6 @@ final class NodeWatch implements AutoCloseable {
     }
 
     private NodeUsage usageOf(int node) {
-        return Objects.requireNonNull(usages.get(node));
+        return Objects.requireNonNull(meters.get(node)).usage();
     }
 }

@@ -62,6 +62,6 @@ final class Output {
         }
         ReportText.of(report).forEach(command.commandLine().getOut()::println);
         command.commandLine().getOut().flush();
-        return report.keptEveryPromise() ? 0 : 1;
+        return report.grade().exitCode();
     }
 }

@@ -38,6 +38,7 @@ public record Tally(
     public static final String UNSENT = "requests that the runner had no room for";
 
     public static final String RETRIES_WITHHELD = "retries that the runner had no room for";
+    public static final String FULL_SECONDS = "seconds in which a client machine's processor was full";
     public static final String RETRIES = "retries";
     public static final String RETRIES_LATE = "retries over a second late";
 
@@ -96,5 +97,11 @@ public record Tally(
 
     private static List<Waits> several(int count) {
         return Stream.generate(Waits::new).limit(count).toList();
+    }
+
+    /** Whether no action or read was given up, and every payee was paid. */
+    public boolean servedEverybody(List<Performance.Payout> payouts) {
+        return Stream.of(byPhase, readsByPhase).map(Waits::sum).allMatch(waits -> waits.givenUp() == 0)
+                && payouts.stream().allMatch(payout -> payout.paid() == payout.payees());
     }
 }

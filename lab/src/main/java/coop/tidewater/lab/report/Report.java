@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A run's result, field for field as it is written in JSON. docs/WORKLOADS.md explains each. */
 public record Report(
@@ -27,6 +28,7 @@ public record Report(
         Percentiles healthyEntryWaitMs,
         Percentiles sparedEntryWaitMs,
         @JsonProperty("worst_coop_p99_ms") double worstCoopP99Ms,
+        Map<String, StageTimes.Percentiles> stagesMs,
         Percentiles readMs,
         long reads,
         long readsGivenUp,
@@ -42,10 +44,12 @@ public record Report(
         List<Fault> faults,
         List<Abuse> abusers,
         Percentiles generatorLatenessMs,
+        List<String> runnerBottlenecks,
         Map<String, Long> counts,
         long finalPosition,
-        Map<String, Boolean> promises,
-        List<Violation> violations) {
+        Map<String, @Nullable Boolean> promises,
+        List<Violation> violations,
+        Map<String, String> notChecked) {
 
     public record Percentiles(double p50, double p99, double max) {
         static Percentiles of(Waits waits) {
@@ -105,7 +109,17 @@ public record Report(
     /** @param achieved its connections, requests, bytes, answers and refusals, and what the final order holds of its actions */
     public record Abuse(@JsonProperty("do") String attack, List<Integer> nodes, Map<String, Long> achieved) {}
 
-    public boolean keptEveryPromise() {
-        return violations.isEmpty();
+    public long unpaid() {
+        return batches.stream()
+                .mapToLong(batch -> batch.payees() - batch.paid())
+                .sum();
+    }
+
+    public boolean servedEverybody() {
+        return givenUp + readsGivenUp + unpaid() == 0;
+    }
+
+    public Grade grade() {
+        return Grade.of(violations.isEmpty(), servedEverybody(), notChecked.isEmpty());
     }
 }

@@ -39,6 +39,8 @@ public final class ReportText {
                     phase.readMs().p99());
         }
         row("all actions", "%s; worst co-op's p99 %.0f ms", text(report.waitMs()), report.worstCoopP99Ms());
+        report.stagesMs()
+                .forEach((stage, waits) -> row("  " + stage, "p50 %.0f, p99 %.0f ms", waits.p50(), waits.p99()));
         row("healthy entry", "%s", text(report.healthyEntryWaitMs()));
         row("spared entry", "%s", text(report.sparedEntryWaitMs()));
         row("reads", "%,d, of which %,d given up; %s", report.reads(), report.readsGivenUp(), text(report.readMs()));
@@ -91,10 +93,11 @@ public final class ReportText {
             line("%s was broken %,d times:", violation.promise().label(), violation.count());
             violation.examples().forEach(example -> line("  %s", example));
         }
+        report.notChecked().forEach((promise, why) -> line("%s was not checked: %s", promise, why));
         List<String> broken = report.violations().stream()
                 .map(violation -> violation.promise().label())
                 .toList();
-        List<String> shortfalls = shortfalls(report);
+        List<String> shortfalls = report.runnerBottlenecks();
         if (!shortfalls.isEmpty()) {
             line("The runner was a bottleneck: %s.", String.join("; ", shortfalls));
         }
@@ -112,16 +115,16 @@ public final class ReportText {
     /** An outage may outlast a client's patience and break no promise, but that is not to be taken for a good run. */
     private static String verdictIfNoneIsBroken(Report report) {
         var flaws = new ArrayList<String>();
-        long unpaid = report.batches().stream()
-                .mapToLong(batch -> batch.payees() - batch.paid())
-                .sum();
-        if (report.givenUp() + report.readsGivenUp() + unpaid > 0) {
+        if (!report.servedEverybody()) {
             flaws.add(String.format(
                     Locale.ROOT,
                     "UNSERVED: %,d actions, %,d reads, %,d payees",
                     report.givenUp(),
                     report.readsGivenUp(),
-                    unpaid));
+                    report.unpaid()));
+        }
+        if (!report.notChecked().isEmpty()) {
+            flaws.add("NOT CHECKED: " + String.join(", ", report.notChecked().keySet()));
         }
         if (count(report, Tally.ARCHIVES_BEHIND) > 0) {
             flaws.add("BEHIND: " + count(report, Tally.ARCHIVES_BEHIND)
@@ -131,23 +134,6 @@ public final class ReportText {
             flaws.add("UNTESTED: P8 read no receipt from an archive");
         }
         return flaws.isEmpty() ? "every promise kept" : "no wrong answer, but " + String.join("; ", flaws);
-    }
-
-    /** The ways in which the runner did not play the workload as it is written. */
-    private static List<String> shortfalls(Report report) {
-        var shortfalls = new ArrayList<String>();
-        if (report.generatorLatenessMs().p99() > 1_000) {
-            shortfalls.add("over 1% of its requests were first sent over a second late");
-        }
-        if (count(report, Tally.RETRIES_LATE) > Math.max(count(report, Tally.RETRIES), report.offered()) / 100) {
-            shortfalls.add(String.format(Locale.ROOT, "%,d %s", count(report, Tally.RETRIES_LATE), Tally.RETRIES_LATE));
-        }
-        for (String lack : List.of(Tally.RETRIES_WITHHELD, Tally.UNSENT)) {
-            if (count(report, lack) > 0) {
-                shortfalls.add(String.format(Locale.ROOT, "%,d %s", count(report, lack), lack));
-            }
-        }
-        return shortfalls;
     }
 
     private static long count(Report report, String what) {

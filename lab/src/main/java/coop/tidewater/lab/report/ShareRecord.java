@@ -1,5 +1,6 @@
 package coop.tidewater.lab.report;
 
+import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.Performance.Payout;
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param plan names the workload, scaling and number of nodes that it ran
  * @param network the id of the network that it ran them against
  * @param abuses what each of the workload's abusers did from this machine
+ * @param unchecked the promises that it could not check to the end, each with the reason
  */
 public record ShareRecord(
         String plan,
@@ -28,7 +30,9 @@ public record ShareRecord(
         List<Map<String, Long>> abuses,
         long connectionsOpened,
         Order order,
-        List<Violation> violations) {
+        List<Violation> violations,
+        Map<Promise, String> unchecked,
+        StageTimes stages) {
 
     /** One node's return from one fault. */
     public record Recovery(int fault, double secondsToServe, double secondsToVote, double fetchedMegabytes) {}

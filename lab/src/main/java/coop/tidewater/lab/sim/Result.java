@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 record Result(
         long seed,
         List<Violation> violations,
+        boolean servedEverybody,
         Waits waits,
         Waits healthyEntryWaits,
         int maxEventsHeld,
@@ -42,6 +43,7 @@ record Result(
         return new Result(
                 world.plan().seed(),
                 world.monitor().violations(),
+                tally.servedEverybody(world.payouts()),
                 Waits.sum(tally.byPhase()),
                 tally.healthyEntry(),
                 recorder.maxEventsHeld(),

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.report.Report;
@@ -38,10 +37,7 @@ record RunReport(World world, RunRecorder recorder, Tally tally) {
                 world.crowds().stream()
                         .mapToLong(SimulatedClients::connectionsOpened)
                         .sum());
-        List<Performance.Payout> payouts = world.clients().stream()
-                .flatMap(clients -> clients.payouts().stream())
-                .toList();
-        json.set("batches", ReportJson.tree(Report.Batch.of(plan.workload(), payouts)));
+        json.set("batches", ReportJson.tree(Report.Batch.of(plan.workload(), world.payouts())));
         if (recorder.aroundPeak().size() == 2) {
             addPeak(
                     json,

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.crowd.ClientOption;
+import coop.tidewater.lab.report.Grade;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Scaling;
@@ -36,6 +37,8 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "sim",
         description = "Run the nodes' own protocol code in simulated time, and check every promise.",
+        footer =
+                "It exits with 1 if a promise was broken, otherwise with 3 if a scenario or workload left anybody unserved.",
         sortOptions = false)
 public final class SimCommand implements Callable<Integer> {
     private static final int MIN_NODES = 4;
@@ -154,7 +157,12 @@ public final class SimCommand implements Callable<Integer> {
         }
         report.remove("timeline");
         report.properties().forEach(field -> say(field.getKey() + ": " + field.getValue()));
-        return summary.failedSeeds().isEmpty() ? 0 : 1;
+        // A random seed may draw an outage that outlasts its clients' patience.
+        boolean isUnserved = (scenarioName != null || workloadFile != null) && !summary.servedEverybody();
+        if (isUnserved) {
+            say("UNSERVED: actions or reads were given up, or payees left unpaid");
+        }
+        return Grade.of(summary.failedSeeds().isEmpty(), !isUnserved, true).exitCode();
     }
 
     private Scaling scaling() {

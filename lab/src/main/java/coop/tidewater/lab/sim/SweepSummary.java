@@ -21,6 +21,7 @@ final class SweepSummary {
     private final Counts counts = new Counts();
     private final Counts seedsWithCount = new Counts();
     private final Map<RarePath, Integer> seedsByRarePath = new EnumMap<>(RarePath.class);
+    private boolean servedEverybody = true;
     private int seeds;
     private int maxEventsHeld;
     private long simulatedMicros;
@@ -28,6 +29,7 @@ final class SweepSummary {
     /** Returns how many seeds that makes. */
     synchronized int add(Result result) {
         seeds++;
+        servedEverybody &= result.servedEverybody();
         if (!result.passed()) {
             failedSeeds.add(result.seed());
         }
@@ -46,6 +48,10 @@ final class SweepSummary {
 
     synchronized List<Long> failedSeeds() {
         return failedSeeds.stream().sorted().toList();
+    }
+
+    synchronized boolean servedEverybody() {
+        return servedEverybody;
     }
 
     synchronized Counts counts() {

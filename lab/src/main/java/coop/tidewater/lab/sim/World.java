@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.hashgraph.store.Memo;
 import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.sim.net.Network;
 import coop.tidewater.lab.sim.store.NodeLog;
@@ -168,5 +169,9 @@ final class World {
                 .mapToLong(machine -> machine.sendMonitor().highestRound())
                 .max()
                 .orElseThrow();
+    }
+
+    List<Performance.Payout> payouts() {
+        return clients().stream().flatMap(clients -> clients.payouts().stream()).toList();
     }
 }

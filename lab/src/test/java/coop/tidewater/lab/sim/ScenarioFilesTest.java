@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tools.jackson.databind.node.ObjectNode;
 
 class ScenarioFilesTest {
     private static final Path ROOT = Path.of("..");
@@ -56,6 +57,21 @@ class ScenarioFilesTest {
         assertThat(out.toString()).containsPattern("FAILED .* p99 < 100").containsPattern("ok .* rounds-per-second");
         assertThat(sim(out, "--scenario", file.toString(), "--nodes=4", "--rate-factor=0.01", "--member-factor=0.01"))
                 .isZero();
+    }
+
+    @Test
+    void aWorkloadThatLeavesAnybodyUnservedFails(@TempDir Path folder) throws IOException {
+        var workload = (ObjectNode) SimJson.MAPPER.readTree(ROOT.resolve("workloads/steady.json"));
+        workload.setAll((ObjectNode) SimJson.MAPPER.readTree("""
+                {"members": 3000, "senders": 3000, "spaces": 30, "phases": [{"seconds": 4, "rate": 50}],
+                 "retry": {"after": 0.001, "fanout": 1, "give_up": 0.002}}
+                """));
+        Path file = Files.writeString(folder.resolve("impatient.json"), workload.toString());
+        var out = new StringWriter();
+
+        assertThat(sim(out, "--workload", file.toString(), "--nodes=4"))
+                .as(out::toString)
+                .isEqualTo(3);
     }
 
     private static int sim(StringWriter out, String... arguments) {

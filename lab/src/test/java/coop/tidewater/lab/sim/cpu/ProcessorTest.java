@@ -1,12 +1,12 @@
 package coop.tidewater.lab.sim.cpu;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
