@@ -172,25 +172,9 @@
         </plugins>
       </build>
     </profile>
-    <!-- With -Dforks=N (at most 9), that many test classes run at once, each in a process with a lane of ports to itself. -->
+    <!-- For lab/runners: writes down each module's class path, with a launcher for its tests. -->
     <profile>
-      <id>side-by-side</id>
-      <activation><property><name>forks</name></property></activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-surefire-plugin</artifactId>
-            <configuration>
-              <forkCount>${forks}</forkCount>
-              <systemPropertyVariables><commons.lane>$${surefire.forkNumber}</commons.lane></systemPropertyVariables>
-            </configuration>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <!-- For lab/mutants: writes down each module's class path, with a launcher for its tests. -->
-    <profile>
-      <id>mutants</id>
+      <id>runners</id>
       <dependencies>
         <dependency>
           <groupId>org.junit.platform</groupId>

@@ -2,7 +2,8 @@
 import { randomInt } from 'node:crypto';
 import { createServer } from 'node:net';
 
-const [LOWEST, HIGHEST] = [12_000, 32_000];
+/** Above those of the Java tests and the browser's. */
+const [LOWEST, HIGHEST] = [32_000, 32_700];
 const ATTEMPTS = 100;
 
 const isFree = (port) =>

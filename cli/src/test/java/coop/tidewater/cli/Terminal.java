@@ -3,29 +3,19 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.demo.Ports;
-import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.node.config.LoopbackPorts;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Runs commands in the test's own process. In a line, {@code @} stands for the folder, which holds the wallets. */
 record Terminal(Path folder) {
     record Result(int exitCode, String output) {}
 
-    /** Below the range from which the system picks ports, so that nothing takes one meanwhile. Tests that run side by side each have a lane. */
+    /** One more is kept, for {@link Ports#spare}. */
     static Ports freePorts(int nodes) {
-        while (true) {
-            try {
-                int lane = Integer.getInteger(
-                        "commons.lane", ThreadLocalRandom.current().nextInt(10));
-                return Ports.claim(
-                        10_000 + 2_000 * lane + ThreadLocalRandom.current().nextInt(900), nodes);
-            } catch (CommandException taken) {
-                // Try others.
-            }
-        }
+        return Ports.claim(LoopbackPorts.firstOf(nodes + 1), nodes);
     }
 
     List<String> arguments(String wallet, String line) {
