@@ -56,6 +56,7 @@ final class DoctorCommand implements Task {
         check("version", network::version);
         check("address", network::address);
         check("peers", network::peers);
+        check("seats", network::seats);
         check("copies", network::copies);
         if (hasFailed) {
             throw new CommandException("something needs mending");

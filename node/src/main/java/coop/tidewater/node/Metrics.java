@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
+import coop.tidewater.node.api.SeatHealth;
 import coop.tidewater.node.net.PeerTraffic;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.replica.host.Counters;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** What a node shows at /metrics. Each figure is read when asked for, so none costs anything in between. */
@@ -70,6 +72,16 @@ record Metrics(PrometheusRegistry registry) {
                 "That the network runs",
                 () -> ledger.head().nextRoster().version());
         gauge("commons_protocol_newest_version", "That this release speaks", Version::newest);
+        bySeat(
+                host,
+                "commons_seat_lateness_seconds",
+                "By how much its signatures of blocks follow the quickest third's",
+                seat -> seat.latenessMillis() / 1e3);
+        bySeat(
+                host,
+                "commons_seat_missed_ratio",
+                "The share of the newest blocks that it did not sign",
+                SeatHealth::missedShare);
         new ProposalMetrics(host.status().id(), ledger).register(registry);
         gauge("commons_disk_free_bytes", "Room on the data folder's disk", dataFolder.toFile()::getUsableSpace);
         gauge("commons_disk_used_bytes", "The size of the data folder", () -> bytesUnder(dataFolder.toFile()));
@@ -134,6 +146,16 @@ record Metrics(PrometheusRegistry registry) {
                 name,
                 help,
                 () -> loop.progress().map(figure::applyAsLong).orElse(0L).doubleValue());
+    }
+
+    private void bySeat(Host host, String name, String help, ToDoubleFunction<SeatHealth> figure) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .labelNames("seat")
+                .callback(report -> host.seats()
+                        .forEach(seat -> report.call(figure.applyAsDouble(seat), Integer.toString(seat.seat()))))
+                .register(registry);
     }
 
     private void gauge(String name, String help, DoubleSupplier value) {

@@ -66,7 +66,7 @@ public final class Node implements AutoCloseable {
         this.tap = tap;
         this.config = config;
         this.clock = tap.clock(new SystemClock(config.clockOffsetMillis()));
-        this.loop = new ReplicaLoop(threads, clock, tap);
+        this.loop = new ReplicaLoop(config.id(), threads, clock, tap);
         this.host = tap.host(new ReplicaHost(
                 config.id(),
                 config.otherNodes(),
@@ -157,6 +157,7 @@ public final class Node implements AutoCloseable {
 
         var notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);
+        loop.seats().follow(roster);
         var effects = new RealEffects(
                 mesh,
                 addresses,

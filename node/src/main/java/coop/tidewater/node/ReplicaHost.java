@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import coop.tidewater.node.api.GraphSnapshot;
 import coop.tidewater.node.api.Host;
+import coop.tidewater.node.api.SeatHealth;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.event.Item;
@@ -74,6 +75,11 @@ record ReplicaHost(
         var snapshot = new CompletableFuture<GraphSnapshot>();
         loop.post(replica -> snapshot.complete(GraphSnapshot.of(replica.graph(), replica.roster(), replica::reaches)));
         return snapshot;
+    }
+
+    @Override
+    public List<SeatHealth> seats() {
+        return loop.seats().findings();
     }
 
     @Override

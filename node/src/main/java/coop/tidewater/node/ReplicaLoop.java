@@ -35,6 +35,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private final SteppedClock replicaClock;
     private final Tap tap;
     private final StageTimer stages;
+    private final SeatWatch seats;
     private final StageMetrics stageMetrics = new StageMetrics();
     private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
@@ -44,12 +45,17 @@ final class ReplicaLoop implements Mesh.Listener {
     private long progressDueMillis;
     private long lastTakenNanos = System.nanoTime();
 
-    ReplicaLoop(Threads threads, Clock clock, Tap tap) {
+    ReplicaLoop(int self, Threads threads, Clock clock, Tap tap) {
         this.tap = tap;
         this.threads = threads;
         this.clock = clock;
         this.replicaClock = new SteppedClock(clock);
         this.stages = new StageTimer(replicaClock);
+        this.seats = new SeatWatch(self, replicaClock::nowMillis);
+    }
+
+    SeatWatch seats() {
+        return seats;
     }
 
     /** The clock to make the replica with, just before the loop is started. */
@@ -159,6 +165,9 @@ final class ReplicaLoop implements Mesh.Listener {
     @Override
     public void received(int peer, Message message, Runnable handled) {
         post(replica -> {
+            if (message instanceof Message.Share share) {
+                seats.signed(peer, share.height());
+            }
             tap.receive(replica, peer, message);
             handled.run();
         });

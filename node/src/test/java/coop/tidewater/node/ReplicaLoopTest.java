@@ -23,7 +23,7 @@ class ReplicaLoopTest {
             }
         };
 
-        Clock seen = new ReplicaLoop(new Threads(), racing, Tap.NONE).replicaClock();
+        Clock seen = new ReplicaLoop(0, new Threads(), racing, Tap.NONE).replicaClock();
 
         assertThat(seen.nowMillis()).isEqualTo(5);
         assertThat(seen.nowMillis()).isEqualTo(5);

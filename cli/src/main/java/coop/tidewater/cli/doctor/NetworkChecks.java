@@ -215,6 +215,12 @@ public record NetworkChecks(
         return spare > 0 && silent.isEmpty() ? Finding.ok(text) : Finding.warn(text);
     }
 
+    public Finding seats() throws IOException {
+        return statuses.stream().anyMatch(node -> node.id() == config.id())
+                ? SlowSeats.seenBy(ownEndpoint(config), TIMEOUT)
+                : Finding.ok("only a node that answers can tell who is slow");
+    }
+
     private static boolean takesCalls(String address) {
         try (var socket = new Socket()) {
             Address peer = Address.parse(address);

@@ -31,6 +31,11 @@ public interface Host {
         return CompletableFuture.completedFuture(new GraphSnapshot(-1, List.of(), List.of()));
     }
 
+    /** The slowest first. */
+    default List<SeatHealth> seats() {
+        return List.of();
+    }
+
     /** Where else the members' page may turn. The roster does not say: its addresses are for peers. */
     default List<String> otherNodes() {
         return List.of();

@@ -42,6 +42,7 @@ final class Pages {
                 case "/ready" -> okUnless(host.status(), phase -> phase != NodeStatus.Phase.SERVING);
                 case "/v1/genesis" -> Http.json(Json.of(ledger.genesis()));
                 case "/v1/nodes" -> nodes();
+                case "/v1/seats" -> seats();
                 case "/v1/epochs" -> epochs(target.parameter("from", 0));
                 default -> notFound("GET", target);
             };
@@ -69,6 +70,19 @@ final class Pages {
         ObjectNode json = Json.object().put("network", ledger.genesis().hash().toString());
         host.otherNodes().forEach(json.putArray("nodes")::add);
         return Http.json(json);
+    }
+
+    private FullHttpResponse seats() {
+        return Http.json(Json.object()
+                .set(
+                        "seats",
+                        Json.array(
+                                host.seats(),
+                                seat -> Json.object()
+                                        .put("id", seat.seat())
+                                        .put("lateMillis", seat.latenessMillis())
+                                        .put("missed", seat.missedShare())
+                                        .put("slow", seat.isSlow()))));
     }
 
     private FullHttpResponse epochs(long fromEpoch) {
