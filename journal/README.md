@@ -416,6 +416,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [operate-34](operate-34-a-port-that-does-not-exist.md) `coop init` and `roster move` took a port that does not exist
 - [operate-35](operate-35-files-that-a-start-needs.md) The genesis and `node.conf` were not synced, and a damaged `version` was not named
 - [operate-36](operate-36-a-restart-that-said-halted.md) A node that started again of itself said that it had halted
+- [operate-37](operate-37-ordinary-machines.md) Renewed certificates, names with several addresses, proxies, and disks that run no programs
 - [order-1](order-1-a-rescue-misses-an-early-count.md) One more event in a liar's offer made a rescue lose a receipt
 - [order-2](order-2-a-hoard-beyond-a-sponsors-means.md) One liar of four stopped the network for good, with 700 empty events
 - [order-3](order-3-costly-items.md) One liar of four made every honest node run out of memory, and again after a restart
