@@ -49,6 +49,44 @@ class AvailabilityTest {
         assertThat(node.mayBuildOn(hoard.get(FITTING - 1))).isTrue();
     }
 
+    /** Peers count headers too. A creator that counted only its payload overdrew in one slow round, and nobody built on it. */
+    @Test
+    void aCreatorThatCarriesAllItMayLeavesItsPeersRoomForTheStepsOfAnElection() {
+        var creator = new Node(300);
+        var peer = new Node(300);
+        var item = new Item(new byte[998]);
+        var payloads = new ArrayList<Payload>();
+        for (List<EventRef> parent = List.of(); creator.availability.payloadRoomBytes() >= 5 * item.encodedBytes(); ) {
+            Payload payload = Payload.of(Collections.nCopies(5, item));
+            Event own = event(new Slot(0, 0, payloads.size()), parent, payload);
+            creator.buffer.recover(own);
+            payloads.add(payload);
+            parent = List.of(own.ref());
+        }
+        assertThat(payloads).hasSizeGreaterThan(10);
+        payloads.addAll(Collections.nCopies(8, Payload.EMPTY));
+
+        List<EventRef> parent = List.of();
+        for (int index = 0; index < payloads.size(); index++) {
+            Event seen = event(new Slot(1, 0, index), parent, payloads.get(index));
+            peer.buffer.recover(seen);
+            assertThat(peer.mayBuildOn(seen)).as("event %d", index).isTrue();
+            parent = List.of(seen.ref());
+        }
+    }
+
+    /** Or a few stragglers' questions would use up every pledge, until the events are pruned. */
+    @Test
+    void itPledgesOnlyWhatItLists() {
+        List<Event> hoard = node.isPushed(chain(LIAR, FITTING + 1));
+        Event own = event(0, hoard.get(FITTING - 1));
+        node.buffer.recover(own);
+        node.availability.pledge(List.of(hoard.getFirst().ref()));
+        IntStream.of(1, 2, 3, 4).forEach(peer -> node.availability.answered(peer, own.ref(), true));
+
+        assertThat(node.mayBuildOn(hoard.getLast())).isTrue();
+    }
+
     /** A whole pledge would take it minutes to hand out. */
     @Test
     void behindAThinUplinkItBuildsOnLess() {
@@ -116,7 +154,7 @@ class AvailabilityTest {
         List<Event> hoard = node.isPushed(chain(LIAR, FITTING + 1));
         Event own = event(0, hoard.get(FITTING - 1));
         node.buffer.recover(own);
-        node.availability.pledge();
+        node.pledgesAll();
         IntStream.of(1, 2, 3, 4).forEach(peer -> node.availability.answered(peer, own.ref(), true));
 
         assertThat(node.mayBuildOn(hoard.getLast())).isFalse();
@@ -224,7 +262,7 @@ class AvailabilityTest {
         node.buffer.recover(event(new Slot(0, 0, 1), List.of(first.ref(), top), Payload.EMPTY));
 
         Node again = node.restarted();
-        again.availability.pledge();
+        again.pledgesAll();
 
         assertThat(again.availability.isPledged(lone.ref()))
                 .as("before the sync")
@@ -238,7 +276,7 @@ class AvailabilityTest {
         List<Event> hoard = node.isPushed(chain(LIAR, FITTING + 1));
         Event own = event(0, hoard.get(FITTING - 1));
         node.buffer.recover(own);
-        node.availability.pledge();
+        node.pledgesAll();
         IntStream.of(1, 2, 3, 4).forEach(peer -> node.availability.answered(peer, own.ref(), true));
 
         assertThat(node.restarted().mayBuildOn(hoard.getLast())).isFalse();
@@ -296,7 +334,7 @@ class AvailabilityTest {
         log.add(event(1, confirmed.getLast()));
         log.add(event(0, log.getLast(), unconfirmed.getLast()));
         log.forEach(node.buffer::recover);
-        node.availability.pledge();
+        node.pledgesAll();
         node.durability.synced(1);
         var peer = new Node(7);
         log.stream().map(Event::ref).filter(node.availability::isDoubted).forEach(peer.doubted::add);
@@ -526,6 +564,10 @@ class AvailabilityTest {
                 buffer.receive(event.creator(), CompactEvent.whole(event));
             }
             return events;
+        }
+
+        void pledgesAll() {
+            availability.pledge(admitted.stream().map(Event::ref).toList());
         }
 
         boolean mayBuildOn(Event tip) {
