@@ -5,6 +5,7 @@ import { Seat } from "./blocks.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
 import { Budget } from "./quotas.ts";
+import { Row } from "./row.ts";
 import { Name, RunId } from "./run-id.ts";
 import {
   type Codec,
@@ -120,8 +121,8 @@ const publicAddress = where(
 const plainMotion = where(Motion, ({ kind }) => kind !== "keepOnly", "a vote for a key must prove possession of it");
 const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being invited is not a role to set");
 
-export const Rows = list(record({ recipient: varint, amount }), BATCH_ROWS);
-export type Row = Decoded<typeof Rows>[number];
+export const Rows = list(Row, BATCH_ROWS);
+export type { Row };
 
 const AnyOperation = union({
   transfer: [1, { recipient: varint, amount, reference: Reference }],

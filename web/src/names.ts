@@ -6,8 +6,11 @@ export function accountName(account: bigint): string {
   return `${account}-${String(98n - ((100n * account) % 97n)).padStart(2, "0")}`;
 }
 
+/** For a CSV file. A spreadsheet takes 1582-08 for a month, and leaves #1582-08 alone. */
+export const accountInCell = (account: bigint) => accountName(account).replace(/^\d+-(0\d|1[0-2])$/, "#$&");
+
 export function parseAccountName(written: string): bigint {
-  const [, digits, check] = /^(\d{1,19})-(\d\d)$/.exec(written.trim()) ?? [];
+  const [, digits, check] = /^#?(\d{1,19})\p{Pd}(\d\d)$/u.exec(written.trim()) ?? [];
   if (!digits || BigInt(digits) > MAX_VARINT) throw new RangeError("An account number looks like 1042-76.");
   if (!accountName(BigInt(digits)).endsWith(`-${check}`)) {
     throw new RangeError("That account number has a typing mistake: its last two digits do not match the rest.");
@@ -26,8 +29,10 @@ export function formatKeyFile({ key, account }: KeyFile): string {
 }
 
 export function parseKeyFile(contents: string): KeyFile {
-  const secret = /^secret *= *([0-9a-fA-F]{64})\s*$/m.exec(contents)?.[1];
-  const account = /^account *= *(\S+)\s*$/m.exec(contents)?.[1];
-  if (!secret) throw new RangeError("That is not a key file.");
+  // As an editor leaves it: with a byte order mark, capitals, indentation, quotes or a comment.
+  const setting = (name: string) =>
+    new RegExp(`^[^\\S\\r\\n]*${name}\\s*=\\s*["']?([^\\s"']+)`, "im").exec(contents)?.[1];
+  const [secret, account] = [setting("secret"), setting("account")];
+  if (!secret || !/^[0-9a-f]{64}$/i.test(secret)) throw new RangeError("That is not a key file.");
   return { key: new SigningKey(fromHex(secret)), account: account ? parseAccountName(account) : undefined };
 }

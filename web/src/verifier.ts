@@ -48,6 +48,11 @@ export class Verifier {
     return new Verifier(fromHex(networkInHex));
   }
 
+  /** Unknown until a node has answered. */
+  get foundingTime(): bigint | undefined {
+    return this.#genesis?.time;
+  }
+
   get knownRosters(): number {
     return this.#genesis ? this.#changes.length + 1 : 0;
   }

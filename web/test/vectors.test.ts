@@ -10,7 +10,6 @@ import {
   parseKeyCode,
   type Query,
   queries,
-  rowsOfSheet,
   SigningKey,
   Unproved,
   Verifier,
@@ -67,12 +66,6 @@ each("receiptFiles", async ({ given }) => {
   const { inclusion } = (await Verifier.of(vectors.network).checkReceiptFile(fromHex(given))).receipt;
   return `position ${inclusion.position}: ${inclusion.outcome.verdict}`;
 });
-
-each("sheets", async ({ given }) =>
-  rowsOfSheet(fromHex(given))
-    .map(({ recipient, amount }) => `${recipient}: ${amount}`)
-    .join(", "),
-);
 
 each("pages", async ({ given }) =>
   openPage(decode(LinePage, fromHex(given)), decode(LineChain, fromHex(vectors.chain)))

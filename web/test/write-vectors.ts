@@ -26,7 +26,11 @@ const change = coops.handOver(successors);
 
 const WAGES = new PaymentRun(
   "Lo\u0308hne",
-  Array.from({ length: 515 }, (_, row) => ({ recipient: BigInt(row + 1), amount: BigInt(2 * row + 2) })),
+  Array.from({ length: 515 }, (_, row) => ({
+    recipient: BigInt(row + 1),
+    amount: BigInt(2 * row + 2),
+    reference: row % 2 ? `Nº ${row + 1}` : "",
+  })),
 );
 
 const vector = (name: string, given: string | Uint8Array, result = REJECTED) => ({
@@ -281,7 +285,6 @@ function answers() {
 
 const code = keyCode(await provePossession(KEY));
 const walked = walkPage(pageOfLines(LINES));
-const sheet = (name: string, file: string, result?: string) => vector(name, new TextEncoder().encode(file), result);
 
 const vectors = {
   network: toHex(coops.network),
@@ -302,6 +305,7 @@ const vectors = {
     vector("the first", "0-98", "0"),
     vector("an ordinary one", "1042-76", "1042"),
     vector("a check below ten", "30-08", "30"),
+    vector("as a CSV file has it", "#30-08", "30"),
     vector("a check without its zero", "30-8"),
     vector("two digits swapped", "1024-76"),
     vector("no check", "1042"),
@@ -315,22 +319,6 @@ const vectors = {
     ),
     vector("one wrong digit", (code.startsWith("0") ? "1" : "0") + code.slice(1)),
     vector("only the key", toHex(KEY.publicKey)),
-  ],
-  sheets: [
-    sheet("plain", "account,credits\n1-95,70\n3-89,30\n", "1: 70, 3: 30"),
-    sheet("with a mark, capitals, spaces and empty rows", "\ufeffAccount, Credits\r\n,\r\n 1-95 ,70\r\n\r\n", "1: 70"),
-    sheet("with semicolons, and a comma in a name", "name;account;credits\nSmith, Bob;1-95;70", "1: 70"),
-    sheet("with tabs", "account\tcredits\r1-95\t70\r", "1: 70"),
-    sheet("with quotes", '"name","account","credits"\n"Bob ""B"",3-89,900","1-95","70"\n', "1: 70"),
-    sheet("with a quote inside a cell", 'name,account,credits\n5" nails,1-95,70\n6" nails,3-89,30\n', "1: 70, 3: 30"),
-    sheet("a row inside a quoted cell", 'name,account,credits\n"Bob,3-89,900\n",1-95,70\n'),
-    sheet("the same, behind a stray quote", 'a,b,account,credits\nx","Bob,3-89,900\n",x",1-95,70\n'),
-    sheet("a row with another separator", "account,credits\n1-95,70\n3-89;900\n"),
-    sheet("a column that is named twice", "account,credits,credits\n1-95,970,70\n"),
-    sheet("a thousand with its comma", "account,credits\n1-95,1,000\n"),
-    sheet("digits after a closing quote", 'account,credits\n1-95,"70"0\n'),
-    sheet("no credits", "account,credits\n1-95,0\n"),
-    sheet("no rows", "account,credits\n"),
   ],
   actions: await actions(),
   receiptFiles: await receiptFiles(),

@@ -11,7 +11,7 @@ export class Books {
       const { signer, number, operation } = action;
       this.#enter({ position, time }, creditOf(action), verdict === DONE, { signer, numberPlusOne: number + 1, verdict });
       for (const [row, { position }] of payments.entries()) {
-        this.#enter({ position, time }, { payer: signer, ...operation.rows[row], reference: operation.name }, true, {});
+        this.#enter({ position, time }, { payer: signer, reference: operation.name, ...operation.rows[row] }, true, {});
       }
     }
   }

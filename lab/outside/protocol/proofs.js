@@ -93,12 +93,13 @@ const DONE = Buffer.of(0, 0);
 
 export const BATCH_ROWS = 256;
 
-export const payment = (payer, name, row, recipient, amount) => join(octet(3), varint(payer), text(name), varint(row), varint(recipient), varint(amount));
+export const payment = (payer, name, row, recipient, amount, reference) =>
+  join(octet(3), varint(payer), text(name), varint(row), varint(recipient), reference ? join(varint(0), varint(amount), text(reference)) : varint(amount));
 
 /** What takes the positions after an action's own, encoded. */
 export function paymentsOf({ signer, operation: { kind, name, index, rows } }, verdict) {
   if (kind !== 'payBatch' || verdict !== 0) return [];
-  return rows.map(({ recipient, amount }, place) => payment(signer, name, index * BATCH_ROWS + place, recipient, amount));
+  return rows.map(({ recipient, amount, reference }, place) => payment(signer, name, index * BATCH_ROWS + place, recipient, amount, reference));
 }
 
 export function openBody(encoded, header) {

@@ -91,7 +91,10 @@ const operation = (r) =>
     51: () => ({ kind: 'move', address: r.text() }),
     17: () => ({
       kind: 'payBatch', name: r.text(), rowCount: r.varint(), root: r.hex(), index: r.varint(), path: r.list(hash),
-      rows: r.list(() => ({ recipient: r.varint(), amount: r.varint() })),
+      rows: r.list(() => {
+        const [recipient, amount] = [r.varint(), r.varint()];
+        return amount ? { recipient, amount } : { recipient, amount: r.varint(), reference: r.text() };
+      }),
     }),
     30: () => ({ kind: 'addKey', key: r.hex(), possession: r.hex(64) }),
     31: () => ({ kind: 'vote', account: r.varint(), motion: motion(r) }),

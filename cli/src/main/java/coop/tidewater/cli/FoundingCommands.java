@@ -2,6 +2,7 @@ package coop.tidewater.cli;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.cli.founding.Contribution;
 import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
@@ -22,6 +23,7 @@ import coop.tidewater.protocol.state.Candidate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -113,9 +115,35 @@ final class FoundingCommands {
         var candidate = new Candidate(seat, keys.blockKey().provePossession());
         HexFile.write(file, Words.of(seat), candidate::encode);
         if (shared != null) {
-            Files.copy(file, Files.createDirectories(shared).resolve(id + SharedFolder.DESCRIPTOR_SUFFIX));
+            // A copy would have the permissions of the original, where a new file gets those of the shared folder.
+            Files.write(
+                    Files.createDirectories(shared).resolve(id + SharedFolder.DESCRIPTOR_SUFFIX),
+                    Files.readAllBytes(file),
+                    StandardOpenOption.CREATE_NEW);
         }
         home.say(file + " describes " + Words.of(seat) + ". Hand over that file, and no other.");
+    }
+
+    @Command(
+            name = "contribute",
+            description =
+                    "Put your members, spaces and posts in the founders' shared folder. The members' names stay with you.")
+    void contribute(
+            @Mixin Home home,
+            @Parameters(
+                            paramLabel = "SHEETS",
+                            description =
+                                    "A folder of your own, with members.csv or members.xlsx: see docs/OPERATING.md.")
+                    Path sheets,
+            @Option(
+                            names = "--share",
+                            required = true,
+                            paramLabel = "FOLDER",
+                            description = "The founders' shared folder.")
+                    Path shared)
+            throws IOException {
+        var own = new Contribution(home.wallet().path(), ownSeat(home.wallet()).id());
+        home.say(shared + " has your " + own.share(sheets, new SharedFolder(shared)) + ", without the members' names.");
     }
 
     @Command(
@@ -136,7 +164,8 @@ final class FoundingCommands {
                 !Files.exists(folder.genesisFile()),
                 folder.path() + " already holds a genesis. If your node has never run, remove it and "
                         + nodeIn(home.wallet()).data());
-        Genesis genesis = shared.found(roster, folder, home::say);
+        Genesis genesis =
+                shared.found(roster, folder, new Contribution(home.wallet().path(), own.id()), home);
         nodeIn(home.wallet()).declareNew(genesis.hash(), own.id());
         FolderDisk.syncFolder(folder.foundingState());
         FolderDisk.syncWithItsFolder(Files.write(folder.genesisFile(), genesis.bytes()));

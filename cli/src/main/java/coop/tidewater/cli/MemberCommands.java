@@ -69,7 +69,7 @@ final class MemberCommands {
 
     @Command(
             name = "pay",
-            description = {"Transfer credits, to one account or to each row of a CSV file.", RERUN_HELP})
+            description = {"Transfer credits, to one account or to each row of a sheet.", RERUN_HELP})
     static final class Pay implements Task {
         @Mixin
         private Acting acting;
@@ -77,7 +77,10 @@ final class MemberCommands {
         @Parameters(
                 index = "0",
                 paramLabel = "ACCOUNT|FILE.csv",
-                description = {ACCOUNT_HELP, "Or a file with the columns account and credits."})
+                description = {
+                    ACCOUNT_HELP,
+                    "Or a .csv or .xlsx file with the columns account and credits, and perhaps reference."
+                })
         private String recipient;
 
         @Parameters(index = "1", arity = "0..1", paramLabel = "CREDITS", description = "A whole number.")
@@ -95,11 +98,12 @@ final class MemberCommands {
         @Override
         public void perform() throws IOException, InterruptedException {
             if (Sheet.isNamedBy(recipient) != (amount == null)) {
-                throw new CommandException("name either an account and the credits, or only a .csv file");
+                throw new CommandException("name either an account and the credits, or only a .csv or .xlsx file");
             }
             if (amount == null) {
                 if (!reference.isEmpty()) {
-                    throw new CommandException("a run's name is the reference of all of its rows");
+                    throw new CommandException(
+                            "a row's reference is in the file's column of that name, or else is the run's name");
                 }
                 acting.perform(Sheet.ofPayments(Path.of(recipient)), run);
             } else {
@@ -112,7 +116,7 @@ final class MemberCommands {
     @Command(
             name = "enrol",
             description = {
-                "As a steward, open an account for a member of your co-op, or for each row of a CSV file.",
+                "As a steward, open an account for a member of your co-op, or for each row of a sheet.",
                 RERUN_HELP
             })
     static final class Enrol implements Task {
@@ -121,7 +125,7 @@ final class MemberCommands {
 
         @Parameters(
                 paramLabel = "KEY|FILE.csv",
-                description = {KEY_HELP, "Or a file with the column code."})
+                description = {KEY_HELP, "Or a .csv or .xlsx file with the column code."})
         private String key;
 
         @Mixin

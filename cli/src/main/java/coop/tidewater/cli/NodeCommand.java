@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.demo.PidFile;
 import coop.tidewater.node.NodeProcess;
 import coop.tidewater.node.Tap;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
+        new PidFile(config).takeOver();
         NodeProcess.run(config, isRestored, Tap.NONE);
     }
 }

@@ -47,7 +47,7 @@ final class ReceiptCommand implements Task {
             Optional<ReceiptFile> ofRow = paymentIn(folders).flatMap(payment -> fetch(client, payment));
             ReceiptFile file = ofRow.isPresent() ? ofRow.get() : fromLog(client, folders);
             file.verify(client.verifier().network());
-            WholeFile.write(out, file.bytes());
+            WholeFile.publish(out, file.bytes());
             online.home()
                     .say(Words.of(file.transaction(), file.receipt()) + "\nThe receipt is verified, and saved in "
                             + out);

@@ -73,7 +73,7 @@ final class RosterCommands {
                     .filter(conviction -> conviction.seat() == id)
                     .findFirst()
                     .orElseThrow(() -> new CommandException("node " + id + " was never proved to lie"));
-            WholeFile.write(file, session.client().evidenceFor(newest).join().bytes());
+            WholeFile.publish(file, session.client().evidenceFor(newest).join().bytes());
             online.home().say("Saved. Anyone can check it with: commons roster check-evidence " + file);
         }
     }

@@ -64,7 +64,7 @@ final class Sending {
         home.say(Words.of(transaction, receipt));
         Path file = Objects.requireNonNullElse(
                 namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
-        WholeFile.write(file, session.client().fileOf(transaction, receipt).bytes());
+        WholeFile.publish(file, session.client().fileOf(transaction, receipt).bytes());
         home.say("The receipt is verified, and saved in " + file);
     }
 

@@ -11,10 +11,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +109,34 @@ class SheetsTest {
         assertThat(refusalOf("account;credits\n1-95;2,50\n1-95;1.000\n1-95,5"))
                 .contains("line 2:", "line 3:", "line 4:");
         assertThat(network.succeeds("balance bob")).contains("1,321 credits");
+    }
+
+    @Test
+    void eachPayeeSeesTheReferenceOfTheirOwnRow() throws IOException {
+        write("suppliers.csv", "account,credits,reference\n2-92,5,INV-7\n1-95,6,-8\n1-95,7,\n");
+        network.succeeds("pay @suppliers.csv --as alice --run May");
+        assertThat(network.succeeds("statement carol")).contains(",INV-7,5,").doesNotContain("May");
+        assertThat(network.succeeds("statement bob")).contains(",'-8,6,", ",May,7,");
+        assertThat(network.succeeds("receipt May 3 @row.receipt")).contains("6 credits to 1-95 for \"-8\", as row 2");
+    }
+
+    @Test
+    void aStatementHasTheDaysOfTheMachinesTimeZone() throws Exception {
+        network.succeeds("pay bob 4 --as alice");
+        var paid = OffsetDateTime.parse(
+                network.succeeds("statement alice").lines().toList().get(2).split(",", -1)[1]);
+        // At any moment, one of them has another day than UTC.
+        for (String offset : List.of("-12:00", "+14:00")) {
+            LocalDate day = paid.withOffsetSameInstant(ZoneOffset.of(offset)).toLocalDate();
+            String command = "statement alice --out @day.csv --from " + day + " --to " + day;
+            assertThat(network.process(command, "-Duser.timezone=GMT" + offset)
+                            .start()
+                            .waitFor())
+                    .isZero();
+            assertThat(network.folder.resolve("day.csv"))
+                    .content()
+                    .containsPattern(day + "T.{8}" + Pattern.quote(offset) + ",paid,");
+        }
     }
 
     @Test
@@ -227,10 +259,11 @@ class SheetsTest {
                         "2,TIME,refused: insufficient funds,1-95,,0,1030",
                         "1,TIME,received,1-95,\"'=SUM(A1),<b>&\",30,1030",
                         ",TIME,opening balance,,,,1000");
-        assertThat(network.succeeds("statement alice --month 2020-02").lines().skip(1))
-                .containsExactly(
-                        ",2020-03-01T00:00:00Z,closing balance,,,,1000",
-                        ",2020-02-01T00:00:00Z,opening balance,,,,1000");
+        assertThat(network.fails("statement alice --month 2020-02"))
+                .contains("before the network was founded")
+                .doesNotContain("1000");
+        assertThat(network.fails("statement alice --out @jan.xlsx")).contains("saved as .csv");
+        assertThat(network.fails("link invite @register.csv --as steward")).contains("the name of a file");
         assertThat(network.fails("statement alice --from 2020-02-30")).contains("neither a day");
 
         network.succeeds("statement alice --from 2020-01-01 --out @alice.ofx");

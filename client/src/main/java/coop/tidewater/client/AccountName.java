@@ -1,6 +1,5 @@
 package coop.tidewater.client;
 
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -8,12 +7,21 @@ import java.util.regex.Pattern;
  * MOD 97-10, as in an IBAN, which catches every single wrong digit and every swap of two neighbours.
  */
 public final class AccountName {
-    private static final Pattern FORM = Pattern.compile("(0|[1-9][0-9]{0,9})-[0-9]{2}");
+    private static final Pattern FORM = Pattern.compile("#?(0|[1-9][0-9]{0,9})\\p{Pd}([0-9]{2})");
 
     private AccountName() {}
 
     public static String of(long account) {
-        return String.format(Locale.ROOT, "%d-%02d", account, 98 - account % 97 * 100 % 97);
+        return account + (checkOf(account) < 10 ? "-0" : "-") + checkOf(account);
+    }
+
+    /** For a CSV file. A spreadsheet takes {@code 1582-08} for a month, and leaves {@code #1582-08} alone. */
+    public static String inCell(long account) {
+        return (checkOf(account) <= 12 ? "#" : "") + of(account);
+    }
+
+    private static long checkOf(long account) {
+        return 98 - account % 97 * 100 % 97;
     }
 
     public static long parse(String name) {
@@ -23,7 +31,7 @@ public final class AccountName {
                     "'" + name + "' is not an account: write its number and two check digits, as in " + of(1042));
         }
         long account = Long.parseLong(form.group(1));
-        if (!of(account).equals(name)) {
+        if (checkOf(account) != Long.parseLong(form.group(2))) {
             throw new IllegalArgumentException("the account " + name + " is mistyped: its check digits do not fit");
         }
         return account;

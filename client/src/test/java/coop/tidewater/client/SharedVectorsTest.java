@@ -177,7 +177,7 @@ class SharedVectorsTest {
         return new PaymentRun(
                 "Lo\u0308hne",
                 IntStream.rangeClosed(1, 515)
-                        .mapToObj(row -> new Operation.Transfer(row, 2L * row))
+                        .mapToObj(row -> new Operation.Transfer(row, 2L * row, row % 2 == 1 ? "" : "Nº " + row))
                         .toList());
     }
 

@@ -39,7 +39,9 @@ public final class NodeProcesses implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (NodeFolder folder : folders) {
             processes.add(folder.start(HEAP_MEGABYTES, CORES));
-            Files.writeString(folder.path().resolve("pid"), processes.getLast().pid() + "\n");
+            var pidFile = new PidFile(folder.configFile());
+            pidFile.write(processes.getLast().pid());
+            var _ = processes.getLast().onExit().thenAccept(ended -> pidFile.clear(ended.pid()));
         }
     }
 
@@ -129,6 +131,7 @@ public final class NodeProcesses implements AutoCloseable {
                     .completeOnTimeout(process, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join()
                     .destroyForcibly();
+            new PidFile(folders.get(processes.indexOf(process)).configFile()).clear(process.pid());
         }
     }
 }

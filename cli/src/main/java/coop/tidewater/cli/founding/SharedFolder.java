@@ -3,6 +3,7 @@ package coop.tidewater.cli.founding;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.user.HexFile;
+import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.NetworkFolder;
@@ -23,7 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +44,9 @@ public record SharedFolder(Path path) {
         var seats = new ArrayList<Seat>();
         var seen = new HashSet<Object>();
         for (Path file : filesIn(path)) {
-            if (file.toString().endsWith(DESCRIPTOR_SUFFIX)) {
+            String name = String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
+            // macOS leaves a hidden twin of each file on a shared disk.
+            if (name.endsWith(DESCRIPTOR_SUFFIX) && !name.startsWith(".")) {
                 Seat seat = readDescriptor(file).seat();
                 require(
                         Stream.of(seat.id(), seat.nodeKey(), seat.blockKey(), seat.operatorKey(), seat.address())
@@ -60,7 +63,7 @@ public record SharedFolder(Path path) {
     }
 
     /** Writes the founding state, in the place of what an earlier try has left. */
-    public Genesis found(Roster roster, NetworkFolder out, Consumer<String> say) throws IOException {
+    public Genesis found(Roster roster, NetworkFolder out, Contribution own, Home home) throws IOException {
         var settings = new Settings(path.resolve("network.conf"));
         String name = settings.required("name", text -> text);
         Instant time = settings.required("time", SharedFolder::pastTime);
@@ -70,6 +73,13 @@ public record SharedFolder(Path path) {
                 version >= Version.oldest() && version <= Version.newest(),
                 "this release does not speak version " + version);
 
+        List<FoundingSheet> sheets = FoundingSheet.allIn(path);
+        own.requireUnchangedAmong(sheets);
+        sheets.stream()
+                .filter(sheet -> sheet.subject() == FoundingSheet.Subject.MEMBERS
+                        && sheet.coop().isEmpty())
+                .forEach(sheet -> home.warn("every founder can read " + sheet.file()
+                        + ". If it has real names, remove it, and have each co-op use 'commons coop contribute'"));
         if (Files.exists(out.foundingState())) {
             for (Path left : filesIn(out.foundingState())) {
                 Files.delete(left);
@@ -78,14 +88,17 @@ public record SharedFolder(Path path) {
         }
         Files.createDirectories(out.path());
         try (Founding founding = Founding.inFolder(out.foundingState(), time.toEpochMilli())) {
-            var imports = new Imports(path, roster, founding);
-            String imported = imports.addAll();
+            var imports = new Imports(roster, own.coop(), founding);
+            String imported = imports.addAll(sheets);
             Genesis genesis =
                     founding.finish(name, new Roster(0, version, roster.seats()), Genesis.Discipline.STANDARD);
-            imports.saveAccounts(out.path().resolve("accounts.csv"));
-            roster.seats().forEach(seat -> say.accept("  " + Words.of(seat)));
-            say.accept(
+
+            roster.seats().forEach(seat -> home.say("  " + Words.of(seat)));
+            home.say(
                     Words.harmless(name) + " is founded by these " + roster.size() + " co-ops, with " + imported + ".");
+            if (imports.saveOwnAccounts(own.accountsFile(), own.keptNames())) {
+                home.say("Your own members' accounts are in " + own.accountsFile() + ". Keep that file to your co-op.");
+            }
             return genesis;
         }
     }
@@ -102,7 +115,7 @@ public record SharedFolder(Path path) {
         }
     }
 
-    private static List<Path> filesIn(Path folder) throws IOException {
+    static List<Path> filesIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
         }

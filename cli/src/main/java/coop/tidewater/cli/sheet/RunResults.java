@@ -90,7 +90,7 @@ final class RunResults {
     void write(Path file) throws IOException {
         var text = new StringWriter();
         try (CsvWriter csv = CsvWriter.builder().build(text)) {
-            csv.writeRecord("line", "account", "credits", "key", "position", "result");
+            csv.writeRecord("line", "account", "credits", "key", "position", "result", "reference");
             for (int row = 0; row < results.length; row++) {
                 csv.writeRecord(cellsOf(sheet.rows().get(row), results[row]));
             }
@@ -108,7 +108,8 @@ final class RunResults {
                             run,
                             (int) row.getStartingLineNumber() - 2,
                             AccountName.parse(row.getField("account")),
-                            Long.parseLong(row.getField("credits"))))
+                            Long.parseLong(row.getField("credits")),
+                            row.findField("reference").orElse("").replaceAll("(^|;)'(?=[ \"]*[=+\\-@])", "$1")))
                     .findFirst();
         }
     }
@@ -118,7 +119,7 @@ final class RunResults {
         cells.addAll(
                 switch (row.operation()) {
                     case Operation.Transfer transfer ->
-                        List.of(AccountName.of(transfer.recipient()), Long.toString(transfer.amount()), "");
+                        List.of(AccountName.inCell(transfer.recipient()), Long.toString(transfer.amount()), "");
                     case Operation.Enrol enrol ->
                         List.of(createdAccount(result), "", enrol.newKey().key().toString());
                     default -> throw new IllegalArgumentException("a sheet holds only payments and enrolments");
@@ -135,13 +136,17 @@ final class RunResults {
                                 "",
                                 "UNKNOWN: its number is used, by this row or by another run of these rows; repeat the command, or ask the member");
                 });
+        cells.add(
+                row.operation() instanceof Operation.Transfer transfer
+                        ? StatementFormat.inert(transfer.reference())
+                        : "");
         return cells;
     }
 
     private static String createdAccount(Result result) {
         return result instanceof Receipted receipted
                         && receipted.outcome().created().isPresent()
-                ? AccountName.of(receipted.outcome().created().getAsLong())
+                ? AccountName.inCell(receipted.outcome().created().getAsLong())
                 : "";
     }
 }

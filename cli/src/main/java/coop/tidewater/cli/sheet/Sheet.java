@@ -3,52 +3,73 @@ package coop.tidewater.cli.sheet;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.user.CommandException;
-import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 
-/** A CSV file in which each row asks for one operation. */
+/** A CSV file or a workbook in which each row asks for one operation. */
 public record Sheet(Path file, List<Row> rows) {
+    private static final Column ACCOUNT = Column.required("account", "accountnumber", "accountno");
+    private static final Column CREDITS = Column.required("credits", "amount", "amountcredits");
+    private static final Column REFERENCE = Column.optional(
+            List.of(
+                    "reference",
+                    "ref",
+                    "references",
+                    "referenceno",
+                    "referencenumber",
+                    "refno",
+                    "paymentreference",
+                    "paymentref"),
+            List.of("memo", "purpose", "invoice", "invoiceno", "invoicenumber", "invoiceref", "invoicereference"));
+    private static final Column CODE = Column.ofLines("code");
+
     record Row(long line, Operation operation) {}
 
+    /** Also by a kind of file that is not read, since the reader says how to save it. */
     public static boolean isNamedBy(String argument) {
-        return argument.toLowerCase(Locale.ROOT).endsWith(".csv");
+        return argument.matches("(?is).*\\.(csv|tsv|txt|xls[xm]?|ods)");
     }
 
     public static Sheet ofPayments(Path file) throws IOException {
         return read(
                 file,
-                List.of("account", "credits"),
-                cells -> new Operation.Transfer(AccountName.parse(cells.get(0)), CsvFile.credits(cells.get(1))));
+                SheetKind.of(ACCOUNT, CREDITS, REFERENCE)
+                        .knownBy(ACCOUNT, SheetRow.ACCOUNT)
+                        .summing(CREDITS),
+                row -> new Operation.Transfer(
+                        row.account(ACCOUNT),
+                        row.wholeNumber(CREDITS),
+                        Payment.checkedReference(Normalizer.normalize(row.text(REFERENCE), Normalizer.Form.NFC))));
     }
 
     public static Sheet ofEnrolments(Path file) throws IOException {
         var seen = new HashSet<PublicKey>();
-        return read(file, List.of("code"), cells -> {
-            NewKey key = NewKey.fromCode(cells.getFirst());
-            require(key.isForEnrolment(), "the code is not for a new account");
+        return read(file, SheetKind.of(CODE).knownBy(CODE, SheetRow.CODE), row -> {
+            NewKey key = row.code(CODE);
             require(seen.add(key.key()), "an earlier row has the same key");
             return new Operation.Enrol(key);
         });
     }
 
-    /** @param parse is given a row's cells in the order of {@code columns} */
-    private static Sheet read(Path file, List<String> columns, Function<List<String>, Operation> parse)
-            throws IOException {
+    private static Sheet read(Path file, SheetKind kind, Function<SheetRow, Operation> parse) throws IOException {
         var sheet = new Sheet(file, new ArrayList<>());
-        new CsvFile(file, columns)
-                .forEachRow((line, cells) -> sheet.rows.add(new Row(line, parse.apply(cells))), "nothing was sent");
+        new SheetReader(file, kind, "nothing was sent").forEachRow(row -> {
+            require(sheet.rows.size() < RunId.MAX_ROWS, "a run has at most " + RunId.MAX_ROWS + " rows");
+            sheet.rows.add(new Row(row.line(), parse.apply(row)));
+        });
         if (sheet.rows.isEmpty()) {
             throw new CommandException(file + " has no rows");
         }

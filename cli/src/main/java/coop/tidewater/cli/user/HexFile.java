@@ -2,10 +2,10 @@ package coop.tidewater.cli.user;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.node.config.TextFile;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.function.Consumer;
@@ -16,7 +16,7 @@ public final class HexFile {
     private HexFile() {}
 
     public static <T> T read(Path file, String what, Function<byte[], T> decode) throws IOException {
-        String hex = new String(Files.readAllBytes(file), UTF_8).replaceAll("(?m)^#.*$|\\s", "");
+        String hex = TextFile.read(file).replaceAll("#.*|[\\h\\v]", "");
         try {
             return decode.apply(HexFormat.of().parseHex(hex));
         } catch (IllegalArgumentException | MalformedException e) {
@@ -27,6 +27,7 @@ public final class HexFile {
     public static void write(Path file, String comment, Consumer<Encoder> encode) throws IOException {
         var out = new Encoder();
         encode.accept(out);
-        WholeFile.write(file, "# " + comment + "\n" + HexFormat.of().formatHex(out.toBytes()) + "\n");
+        WholeFile.publish(
+                file, ("# " + comment + "\n" + HexFormat.of().formatHex(out.toBytes()) + "\n").getBytes(UTF_8));
     }
 }

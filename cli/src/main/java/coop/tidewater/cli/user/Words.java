@@ -29,6 +29,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -52,10 +54,11 @@ public final class Words {
         return switch (transaction) {
             case Action action -> of(action.operation());
             case Payment payment ->
-                "pays %s to %s, as row %d of the run \"%s\""
+                "pays %s to %s%s, as row %d of the run \"%s\""
                         .formatted(
                                 credits(payment.amount()),
                                 AccountName.of(payment.recipient()),
+                                payment.reference().isEmpty() ? "" : " for \"" + harmless(payment.reference()) + "\"",
                                 payment.row() + 1,
                                 harmless(payment.run()));
             case Ruling ruling when ruling.isRestart() -> "is restarted by its operators";
@@ -244,8 +247,10 @@ public final class Words {
         return String.format(Locale.ROOT, "%,d %s", amount, amount == 1 ? "credit" : "credits");
     }
 
+    /** In this machine's time zone, as all of a member's days and months are. */
     public static String time(long millis) {
-        return Instant.ofEpochSecond(millis / 1000).toString();
+        return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+                Instant.ofEpochSecond(millis / 1000).atZone(ZoneId.systemDefault()));
     }
 
     /** As in "3 h ago", or "5 min ahead of this device's clock". */

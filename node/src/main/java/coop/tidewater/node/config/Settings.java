@@ -1,16 +1,24 @@
 package coop.tidewater.node.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** A file of {@code name = value} lines and {@code #} comments. Every complaint about it names the file and the line. */
+/**
+ * A file of {@code name = value} lines and {@code #} comments. A value may be in quotes, and a {@code #} after it begins a comment if it has
+ * a space on both sides. Every complaint about the file names it and the line.
+ */
 public final class Settings {
+    private static final Pattern QUOTED = Pattern.compile("([\"'])(.+?)\\1(\\s+#.*)?");
+    private static final Pattern COMMENT = Pattern.compile("\\s#\\s.*");
+
     private record Line(int number, String value) {}
 
     private final Path file;
@@ -20,12 +28,12 @@ public final class Settings {
         this.file = file;
         List<String> lines;
         try {
-            lines = Files.readAllLines(file);
+            lines = TextFile.read(file).lines().toList();
         } catch (IOException e) {
             throw SetupException.cannot("read " + file + " as text", e);
         }
         for (int i = 0; i < lines.size(); i++) {
-            add(i + 1, lines.get(i).strip());
+            add(i + 1, lines.get(i).replace('\u00a0', ' ').strip());
         }
     }
 
@@ -37,7 +45,14 @@ public final class Settings {
         if (sides.length < 2 || sides[1].isEmpty()) {
             throw complaint(number, "expected name = value");
         }
-        if (unread.put(sides[0], new Line(number, sides[1])) != null) {
+        Matcher quoted = QUOTED.matcher(sides[1]);
+        String value = quoted.matches()
+                ? quoted.group(2)
+                : COMMENT.matcher(sides[1]).replaceFirst("").strip();
+        if (!TextFile.isIntact(value)) {
+            throw complaint(number, "it is not UTF-8: save the file as UTF-8");
+        }
+        if (unread.put(sides[0].toLowerCase(Locale.ROOT), new Line(number, value)) != null) {
             throw complaint(number, sides[0] + " is set twice");
         }
     }

@@ -466,7 +466,7 @@ public sealed interface Operation {
         }
 
         static Hash leafOf(List<Transfer> rows) {
-            return Merkle.leafHash(new Encoder(8 * rows.size()).list(rows, PayBatch::encodeRow));
+            return Merkle.leafHash(new Encoder(8 * rows.size()).list(rows, Payment::encodeRow));
         }
 
         @Override
@@ -488,8 +488,7 @@ public sealed interface Operation {
 
         /** @param place within this batch */
         public Payment payment(long payer, int place) {
-            Transfer row = rows.get(place);
-            return new Payment(payer, run.name(), index * RunId.BATCH_ROWS + place, row.recipient(), row.amount());
+            return new Payment(payer, run.name(), index * RunId.BATCH_ROWS + place, rows.get(place));
         }
 
         private static PayBatch decode(Decoder in) {
@@ -497,18 +496,13 @@ public sealed interface Operation {
                     RunId.decode(in),
                     in.varint(RunId.MAX_ROWS),
                     in.list(MAX_PATH_HASHES, Hash::decode),
-                    in.list(RunId.BATCH_ROWS, row -> new Transfer(row.varint(), row.varint())));
+                    in.list(RunId.BATCH_ROWS, Payment::decodeRow));
         }
 
         @Override
         public void encode(Encoder out) {
             run.encode(out.octet(17));
-            out.varint(index).list(path, Hash::encode).list(rows, PayBatch::encodeRow);
-        }
-
-        private static void encodeRow(Transfer row, Encoder out) {
-            require(row.reference().isEmpty(), "a run's name is the reference of all of its rows");
-            out.varint(row.recipient()).varint(row.amount());
+            out.varint(index).list(path, Hash::encode).list(rows, Payment::encodeRow);
         }
     }
 }

@@ -37,8 +37,7 @@ public final class PaymentRun {
     }
 
     public Payment payment(long payer, int row) {
-        return new Payment(
-                payer, id.name(), row, rows.get(row).recipient(), rows.get(row).amount());
+        return new Payment(payer, id.name(), row, rows.get(row));
     }
 
     private List<Operation.Transfer> rowsOf(int batch) {

@@ -32,8 +32,11 @@ public sealed interface Transaction permits Action, Payment, Ruling {
         return switch (this) {
             case Action action -> action.operation().credit(action.signer());
             case Payment payment ->
-                Optional.of(
-                        new Operation.Credit(payment.payer(), payment.recipient(), payment.amount(), payment.run()));
+                Optional.of(new Operation.Credit(
+                        payment.payer(),
+                        payment.recipient(),
+                        payment.amount(),
+                        payment.reference().isEmpty() ? payment.run() : payment.reference()));
             case Ruling _ -> Optional.empty();
         };
     }

@@ -1,0 +1,46 @@
+package coop.tidewater.cli.sheet;
+
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/**
+ * A column that a kind of sheet has.
+ *
+ * @param headings its name, and then what else it may be called, as {@link #fold} gives them
+ * @param doubtful headings that may or may not mean it, so that their column can be neither read nor left out
+ */
+public record Column(List<String> headings, List<String> doubtful, boolean isRequired, boolean maySpanLines) {
+    public static Column required(String... headings) {
+        return new Column(List.of(headings), List.of(), true, false);
+    }
+
+    public static Column optional(List<String> headings, List<String> doubtful) {
+        return new Column(headings, doubtful, false, false);
+    }
+
+    public static Column ofLines(String name) {
+        return new Column(List.of(name), List.of(), true, true);
+    }
+
+    public String name() {
+        return headings.getFirst();
+    }
+
+    /** "Account No." and "account_no" are one heading. */
+    static String fold(String heading) {
+        return Normalizer.normalize(heading, Normalizer.Form.NFKC)
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("[^\\p{L}\\p{N}]", "");
+    }
+
+    /** Its own name goes before its other headings. */
+    List<Integer> placesIn(List<String> folded) {
+        List<String> meant = folded.contains(name()) ? List.of(name()) : headings;
+        return IntStream.range(0, folded.size())
+                .filter(place -> meant.contains(folded.get(place)))
+                .boxed()
+                .toList();
+    }
+}

@@ -1,0 +1,132 @@
+package coop.tidewater.cli.sheet;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Tells a sheet's rows from its titles and totals, and refuses a line that could be read in two ways. It is given the lines in order. */
+final class SheetBody {
+    private static final Pattern TOTAL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum|summe|gesamt):?");
+    private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\d+");
+    private static final Pattern AFTER_A_COMMA = Pattern.compile("\\d{1,3}(\\.\\d+)?");
+
+    private final SheetKind kind;
+    private final SheetLine header;
+    private final Grid grid;
+    private final Map<String, Integer> places = new HashMap<>();
+
+    private long sum;
+    private long sumAtLastTotal;
+    private boolean isRagged;
+    private OptionalLong lineOfSplitNumber = OptionalLong.empty();
+
+    SheetBody(SheetKind kind, SheetLine header, Grid grid) {
+        this.kind = kind;
+        this.header = header;
+        this.grid = grid;
+        List<String> folded = header.cells().stream().map(Column::fold).toList();
+        String where = "line " + header.number() + ": ";
+        for (Column column : kind.columns()) {
+            List<Integer> found = column.placesIn(folded);
+            require(found.size() <= 1, where + "two columns could be the " + column.name() + ": rename one");
+            found.forEach(place -> places.put(column.name(), place));
+            for (String doubtful : column.doubtful()) {
+                require(
+                        !found.isEmpty() || !folded.contains(doubtful),
+                        where + "the column '" + header.cell(folded.indexOf(doubtful)) + "' could be the "
+                                + column.name() + ": call it '" + column.name()
+                                + "' to publish it, or 'note' to keep it to yourself");
+            }
+        }
+    }
+
+    /** Sorting a sheet may move its header down among the rows. */
+    void requireTitle(SheetLine above) {
+        require(!isRow(above), "line " + above.number() + ": a row is above the names of the columns");
+    }
+
+    /** Empty for a total, and for the header of another page. */
+    Optional<SheetRow> rowOf(SheetLine line) {
+        if (line.cells().equals(header.cells())) {
+            return Optional.empty();
+        }
+        var row = new SheetRow(line, places);
+        if (grid instanceof CsvGrid csv) {
+            checkCuts(line, csv.separator());
+        }
+        if (!isRow(line) && isTotal(line)) {
+            kind.summed()
+                    .filter(column -> !cell(line, column).isEmpty())
+                    .map(row::wholeNumber)
+                    .ifPresent(total -> require(
+                            total == sum || total == sum - sumAtLastTotal,
+                            "the total is " + total + ", but the rows above it add up to " + sum));
+            sumAtLastTotal = sum;
+            return Optional.empty();
+        }
+        sum += kind.summed()
+                .filter(column -> !cell(line, column).isEmpty())
+                .map(row::wholeNumber)
+                .orElse(0L);
+        return Optional.of(row);
+    }
+
+    private boolean isRow(SheetLine line) {
+        return kind.key()
+                .map(key -> key.form().matcher(cell(line, key.column())).matches())
+                .orElseGet(() -> kind.required().stream()
+                        .noneMatch(column -> cell(line, column).isEmpty()));
+    }
+
+    /** A payee may be called Total, and have a mistyped account. */
+    private boolean isTotal(SheetLine line) {
+        String key = kind.key().map(its -> cell(line, its.column())).orElse("");
+        return (key.isEmpty() ? line.cells().stream() : Stream.of(key)).anyMatch(TOTAL.asMatchPredicate());
+    }
+
+    private void checkCuts(SheetLine line, char separator) {
+        int named = header.cells().size();
+        require(
+                line.cells().stream().skip(named).allMatch(String::isEmpty),
+                "it has more cells than there are columns: put quotes round a cell that holds a '" + separator + "'");
+        require(
+                line.ofSeveralLines().stream().noneMatch(cell -> hidesARow(cell, separator)),
+                "a quoted cell does not end on its line, and seems to hold another row");
+        isRagged |= line.cells().size() != named;
+        int place = kind.summed().map(column -> places.get(column.name())).orElse(-1);
+        if (separator == ','
+                && AFTER_A_COMMA.matcher(line.cell(place + 1)).matches()
+                && BEFORE_A_COMMA.matcher(line.cell(place)).matches()) {
+            lineOfSplitNumber = OptionalLong.of(lineOfSplitNumber.orElse(line.number()));
+            isRagged |= header.cell(place + 1).isEmpty() || line.cell(place + 1).startsWith("000");
+        }
+    }
+
+    /** A stray quote swallows the rows up to the next one. */
+    private boolean hidesARow(String cell, char separator) {
+        return kind.key()
+                .filter(key -> Stream.of(cell.split("[\r\n\"" + separator + "]"))
+                        .map(String::strip)
+                        .anyMatch(key.form().asMatchPredicate()))
+                .isPresent();
+    }
+
+    /** Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two. */
+    void requireNoSplitNumber() {
+        lineOfSplitNumber.ifPresent(
+                line -> require(
+                        !isRagged,
+                        "line " + line
+                                + ": a comma may have cut a number in two: write it without one, and give every row all of its cells"));
+    }
+
+    private String cell(SheetLine line, Column column) {
+        return line.cell(places.getOrDefault(column.name(), -1));
+    }
+}

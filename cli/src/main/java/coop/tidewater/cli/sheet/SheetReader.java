@@ -1,0 +1,112 @@
+package coop.tidewater.cli.sheet;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dhatim.fastexcel.reader.ReadableWorkbook;
+
+/**
+ * Reads every kind of sheet, from CSV or .xlsx as people save them (docs/SHEETS.md). It finds the header, and {@link SheetBody}
+ * judges the rows below it. web/src/sheet/ is its twin, and the cases in web/test/sheets/ hold the two to the same results.
+ *
+ * @param consequence begins the error, if anything is wrong
+ */
+public record SheetReader(Path file, SheetKind kind, String consequence) {
+    private static final int MAX_COMPLAINTS = 20;
+    private static final int MAX_TITLE_ROWS = 50;
+
+    /** @param row throws {@link IllegalArgumentException} or {@link MalformedException} to say what is wrong with one */
+    public void forEachRow(Consumer<SheetRow> row) throws IOException {
+        byte[] start;
+        try (InputStream bytes = Files.newInputStream(file)) {
+            start = Arrays.copyOf(bytes.readNBytes(8), 8);
+        }
+        try {
+            require(
+                    !ReadableWorkbook.isOLE2Header(start),
+                    "it is an .xls workbook, or has a password: save it as .xlsx without one, or as CSV");
+            if (!ReadableWorkbook.isOOXMLZipHeader(start)) {
+                read(withAHeader(CsvGrid.allOf(file)).getFirst(), row);
+                return;
+            }
+            try (ReadableWorkbook book = XlsxGrid.open(file)) {
+                List<Grid> worksheets = withAHeader(XlsxGrid.allOf(book));
+                require(
+                        worksheets.size() == 1,
+                        worksheets.size() + " worksheets have these columns: save the one that is meant by itself");
+                read(worksheets.getFirst(), row);
+            }
+        } catch (IllegalArgumentException | MalformedException e) {
+            throw refusal(List.of(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private List<Grid> withAHeader(List<Grid> grids) throws IOException {
+        var found = new ArrayList<Grid>();
+        for (Grid grid : grids) {
+            try (Stream<SheetLine> lines = grid.lines()) {
+                if (lines.filter(SheetLine::hasContent)
+                        .limit(MAX_TITLE_ROWS + 1)
+                        .anyMatch(kind::isHeader)) {
+                    found.add(grid);
+                }
+            } catch (IllegalArgumentException e) {
+                // Quoted cells look damaged when they are cut at the wrong separator.
+                if (grid instanceof XlsxGrid) {
+                    throw e;
+                }
+            }
+        }
+        require(
+                !found.isEmpty(),
+                "line 1: it must name the columns, as in: "
+                        + kind.required().stream().map(Column::name).collect(Collectors.joining(",")) + ",note");
+        return found;
+    }
+
+    private void read(Grid grid, Consumer<SheetRow> row) throws IOException {
+        try (Stream<SheetLine> all = grid.lines()) {
+            Iterator<SheetLine> lines = all.filter(SheetLine::hasContent).iterator();
+            var top = new ArrayList<>(List.of(lines.next()));
+            while (!kind.isHeader(top.getLast())) {
+                top.add(lines.next());
+            }
+            var body = new SheetBody(kind, top.removeLast(), grid);
+            top.forEach(body::requireTitle);
+            var complaints = new ArrayList<String>();
+            while (complaints.size() < MAX_COMPLAINTS && lines.hasNext()) {
+                SheetLine line = lines.next();
+                try {
+                    body.rowOf(line).ifPresent(row);
+                } catch (IllegalArgumentException | MalformedException e) {
+                    complaints.add("line " + line.number() + ": " + e.getMessage());
+                }
+            }
+            if (!complaints.isEmpty()) {
+                throw refusal(complaints);
+            }
+            body.requireNoSplitNumber();
+        }
+    }
+
+    private CommandException refusal(List<String> complaints) {
+        return new CommandException(consequence + ", because of " + file + ":"
+                + complaints.stream()
+                        .map(complaint -> "\n  " + Words.harmless(complaint))
+                        .collect(Collectors.joining())
+                + (complaints.size() < MAX_COMPLAINTS ? "" : "\n  and maybe more"));
+    }
+}

@@ -1,0 +1,122 @@
+package coop.tidewater.cli.sheet;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.node.config.TextFile;
+import coop.tidewater.protocol.action.NewKey;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A row's cells as values. Each is read exactly or refused: nothing is rounded, and nothing is guessed. */
+public final class SheetRow {
+    /** Also what a spreadsheet has made a date of. */
+    public static final Pattern ACCOUNT = Pattern.compile("[#'=\"]*\\d+\\p{Pd}\\d\\d\"?|\\d{4}[-/]\\d\\d[-/]01");
+
+    public static final Pattern CODE = Pattern.compile("[\\p{XDigit}\\s]{64,}");
+    public static final Pattern YES_OR_NO = Pattern.compile("(?i)(yes|y|true|1)|no|n|false|0");
+
+    private static final Pattern DIGITS = Pattern.compile("(\\d+)(?:[.,]0+)?");
+    private static final Pattern GROUPED =
+            Pattern.compile("([1-9]\\d{0,2}([.,'\u2019\\p{Zs}])(?:\\d{2,3}\\2){0,7}\\d{3})(?:(?!\\2)[.,]0+)?");
+    private static final Pattern THOUSANDS_OR_DECIMALS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final Pattern ROUNDED_OR_FAILED =
+            Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+|#(N/A|NAME\\?|(REF|VALUE|NUM|NULL|DIV/0)!)");
+    private static final int MAX_DIGITS = 18;
+
+    /** The ways in which people keep a spreadsheet from changing a cell. */
+    private static final Pattern AS_TEXT = Pattern.compile("^'|^=\"|\"$");
+
+    private static final Pattern FIRST_OF_A_MONTH = Pattern.compile("(\\d{4})[-/](\\d\\d)[-/]01");
+    private static final Pattern DATE =
+            Pattern.compile("\\d+([-/.])\\d+\\1\\d+.*|\\p{L}{3,4}\\.?[- ]\\d+|\\d+[-. ]+\\p{L}{3,4}\\.?");
+
+    /** Spreadsheets put two-digit years among these, so January 1995 may have been 1-95 as well as 1995-01. */
+    private static final int FIRST_SHORT_YEAR = 1930;
+
+    private static final int LAST_SHORT_YEAR = 2049;
+
+    private final SheetLine line;
+    private final Map<String, Integer> places;
+
+    SheetRow(SheetLine line, Map<String, Integer> places) {
+        this.line = line;
+        this.places = places;
+    }
+
+    public long line() {
+        return line.number();
+    }
+
+    /** Empty if the sheet has no such column. */
+    public String text(Column column) {
+        String text = line.cell(places.getOrDefault(column.name(), -1));
+        if (!TextFile.isIntact(text)) {
+            throw new IllegalArgumentException(
+                    "it is not UTF-8, so '" + text + "' cannot be read: save the file as .xlsx, or as CSV UTF-8");
+        }
+        if (!column.maySpanLines() && spansLines(text)) {
+            throw new IllegalArgumentException("the " + column.name() + " must be on one line");
+        }
+        if (!column.maySpanLines() && ROUNDED_OR_FAILED.matcher(text).matches()) {
+            throw new IllegalArgumentException("a spreadsheet has put '" + text + "' in the place of the "
+                    + column.name() + ": format the column as text, and enter it again");
+        }
+        return text;
+    }
+
+    public long wholeNumber(Column column) {
+        String text = text(column);
+        if (THOUSANDS_OR_DECIMALS.matcher(text).matches()) {
+            throw new IllegalArgumentException("'" + text
+                    + "' could have thousands or decimals: write it in digits only, or save the file as .xlsx");
+        }
+        Matcher number = DIGITS.matcher(text);
+        String digits = number.matches()
+                ? number.group(1)
+                : number.usePattern(GROUPED).matches() ? number.group(1).replace(number.group(2), "") : "";
+        if (digits.isEmpty() || digits.length() > MAX_DIGITS) {
+            throw new IllegalArgumentException("'" + text + "' is not a whole number of " + column.name());
+        }
+        return Long.parseLong(digits);
+    }
+
+    public long account(Column column) {
+        String text = AS_TEXT.matcher(text(column)).replaceAll("");
+        if (!DATE.matcher(text).matches()) {
+            return AccountName.parse(text);
+        }
+        Matcher month = FIRST_OF_A_MONTH.matcher(text);
+        if (month.matches()) {
+            int year = Integer.parseInt(month.group(1));
+            if ((year < FIRST_SHORT_YEAR || year > LAST_SHORT_YEAR)
+                    && AccountName.of(year).equals(year + "-" + month.group(2))) {
+                return year;
+            }
+        }
+        throw new IllegalArgumentException("a spreadsheet has made the date '" + text
+                + "' of an account: enter it again after a #, as in #1582-08");
+    }
+
+    /** A key whose holder has asked for a new account. */
+    public NewKey code(Column column) {
+        NewKey key = NewKey.fromCode(text(column));
+        require(
+                key.isForEnrolment(),
+                "the code does not prove that somebody holds its key, or is not for a new account");
+        return key;
+    }
+
+    /** An empty cell says no. */
+    public boolean isYes(Column column) {
+        String text = text(column);
+        Matcher answer = YES_OR_NO.matcher(text);
+        require(text.isEmpty() || answer.matches(), "'" + text + "' is neither yes nor no");
+        return !text.isEmpty() && answer.group(1) != null;
+    }
+
+    static boolean spansLines(String cell) {
+        return cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
+    }
+}

@@ -1,0 +1,93 @@
+/** The command reads the same files, in SheetCasesTest. */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { parseKeyFile, rowsOfSheet, statementAsCsv, statementAsOfx } from "../src/index.ts";
+import { accountInCell } from "../src/names.ts";
+
+/** It has either a text or a file, and either its rows or words of its refusal. */
+interface Case {
+  name: string;
+  text?: string;
+  encoding?: BufferEncoding;
+  file?: string;
+  rows?: string;
+  refusal?: string;
+}
+
+const bytesOf = (file: string) => readFileSync(new URL(`sheets/${file}`, import.meta.url));
+const cases: Case[] = JSON.parse(bytesOf("cases.json").toString());
+const fileOf = ({ text = "", encoding, file }: Case) => (file ? bytesOf(file) : Buffer.from(text, encoding));
+const read = async (file: Uint8Array) =>
+  (await rowsOfSheet(file))
+    .map(({ recipient, amount, reference = "" }) => `${recipient}: ${amount} ${reference}`.trim())
+    .join(", ");
+
+for (const sheet of cases) {
+  test(`a sheet: ${sheet.name}`, async () => {
+    const { rows, refusal } = sheet;
+    if (refusal === undefined) return assert.equal(await read(fileOf(sheet)), rows);
+    await assert.rejects(
+      read(fileOf(sheet)),
+      (error: Error) => error instanceof RangeError && error.message.includes(refusal),
+    );
+  });
+}
+
+test("a damaged sheet is read or refused, and nothing else", async () => {
+  let seed = 1;
+  const below = (limit: number) => {
+    seed = (seed * 48_271) % 2_147_483_647;
+    return seed % limit;
+  };
+  const likely = Buffer.from('",;\n\r\t0-.# ');
+  let refused = 0;
+  for (let round = 0; round < 3_000; round++) {
+    const file = Uint8Array.from(fileOf(cases[below(cases.length)] as Case));
+    for (let slips = 1 + below(3); slips > 0; slips--)
+      file[below(file.length)] = likely[below(2 * likely.length)] ?? below(256);
+    await read(file).catch((error) => {
+      assert.ok(
+        error instanceof RangeError && !(error.cause instanceof TypeError && error.message.startsWith("line")),
+        error,
+      );
+      refused++;
+    });
+  }
+  assert.ok(refused > 0 && refused < 3_000);
+});
+
+test("a file marks the accounts that could be months, and reads back as it was", async () => {
+  assert.deepEqual([1582n, 1042n].map(accountInCell), ["#1582-08", "1042-76"]);
+  const accounts = Array.from({ length: 200 }, (_, account) => BigInt(1500 + account));
+  const rows = await rowsOfSheet(
+    Buffer.from(`account,credits\n${accounts.map((account) => `${accountInCell(account)},1\n`).join("")}`),
+  );
+  assert.deepEqual(
+    rows.map((row) => row.recipient),
+    accounts,
+  );
+});
+
+test("a key file may be as an editor leaves it", () => {
+  const secret = "ab".repeat(32);
+  for (const text of [
+    `\ufeffsecret = ${secret}\r\naccount = 1-95\r\n`,
+    `# Mine\n\tSecret="${secret}"\n  account = 1-95 # Bob`,
+  ]) {
+    assert.equal(parseKeyFile(text).account, 1n);
+  }
+  assert.throws(() => parseKeyFile(`secret = ${secret}0`), RangeError);
+});
+
+test("a statement's files have the device's days", (context) => {
+  const zone = process.env.TZ;
+  context.after(() => (zone === undefined ? delete process.env.TZ : Object.assign(process.env, { TZ: zone })));
+  const period = { from: BigInt(Date.parse("2027-01-01T08:00Z")), until: BigInt(Date.parse("2027-02-01T07:30Z")) };
+  const statement = { account: 1n, period, opening: 5n, closing: 5n, rows: [] };
+  process.env.TZ = "America/Los_Angeles";
+  assert.match(statementAsCsv(statement), /,2027-01-31T23:30:00-08:00,closing/);
+  assert.match(statementAsOfx(statement, new Uint8Array(32)), /<DTEND>20270131233000\.000\[-08]</);
+  process.env.TZ = "Asia/Kolkata";
+  assert.match(statementAsCsv(statement), /,2027-02-01T13:00:00\+05:30,closing/);
+});
