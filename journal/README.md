@@ -174,6 +174,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 - [575](575-one-reader-for-sheets.md) One reader for sheets, accounts that survive a spreadsheet, and a reference for each row
 - [576](576-names-stay-with-their-coop.md) Members' names stay with their co-op at a founding
+- [555](555-what-has-a-name-happens-once.md) What has a name happens once: folded names, requests, one account for a key, and named months
+- [556](556-what-outlives-a-phone.md) Mandates and offices belong to accounts
 - [470](470-one-vote-for-keys-guardians-and-officers.md) One kind of vote for keys, guardians and officers
 - [471](471-names-and-invitations-stay-off-the-ledger.md) Names and invitations stay off the ledger
 - [472](472-a-list-in-the-space.md) Bans and strangers' invitations are a list in the space

@@ -124,7 +124,9 @@ const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being in
 export const Rows = list(Row, BATCH_ROWS);
 export type { Row };
 
-const AnyOperation = union({
+const collection = { payer: varint, name: Name, recipient: varint, amount };
+
+const WireOperation = union({
   transfer: [1, { recipient: varint, amount, reference: Reference }],
   enrol: [2, { newKey: NewKey }],
   rotateKey: [3, { newKey: NewKey }],
@@ -149,10 +151,26 @@ const AnyOperation = union({
   addKey: [30, { newKey: NewKey }],
   vote: [31, { account: varint, motion: plainMotion }],
   recover: [32, { account: varint, newKey: NewKey }],
-  collect: [33, { payer: varint, name: Name, recipient: varint, amount }],
+  collect: [33, collection],
+  collectMonth: [36, { ...collection, month: varint }],
+  payRequest: [35, { recipient: varint, amount, reference: Reference, made: varint }],
   expel: [34, { space: varint, member: varint, bans: flag }],
 });
-export type Operation = Decoded<typeof AnyOperation>;
+type WireOperation = Decoded<typeof WireOperation>;
+
+/** Without a `month`, it is for that of its block in UTC. */
+type Collect = Extract<WireOperation, { kind: "collect" }> & { readonly month?: bigint };
+export type Operation = Exclude<WireOperation, { kind: "collect" | "collectMonth" }> | Collect;
+
+const AnyOperation = mapped<WireOperation, Operation>(
+  WireOperation,
+  (wire) => (wire.kind === "collectMonth" ? { ...wire, kind: "collect" } : wire),
+  (value) =>
+    value.kind === "collect" && value.month !== undefined
+      ? { ...value, kind: "collectMonth", month: value.month }
+      : value,
+);
+
 export type PayBatch = Operation & { kind: "payBatch" };
 
 export const Operation = where(
@@ -170,7 +188,13 @@ function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
 /** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
 export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
   const paying = operation.kind === "enact" ? operation.change : operation;
-  if (paying.kind !== "transfer" && paying.kind !== "issue" && paying.kind !== "collect") return undefined;
+  if (
+    paying.kind !== "transfer" &&
+    paying.kind !== "payRequest" &&
+    paying.kind !== "issue" &&
+    paying.kind !== "collect"
+  )
+    return undefined;
   return { recipient: paying.recipient, amount: paying.amount, isIssued: paying.kind === "issue" };
 }
 
@@ -262,6 +286,10 @@ const MEMBERS_VERDICTS = [
   "banned",
   "outranked",
   "too many proposals",
+  "already enrolled",
+  "payer short",
+  "mandate held",
+  "request too old",
 ] as const;
 export type Verdict = (typeof FIRST_VERDICTS | typeof MEMBERS_VERDICTS)[number];
 

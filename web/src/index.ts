@@ -1,16 +1,23 @@
 export {
   type Access,
   accessOf,
+  approvalOf,
   type Board,
+  confirmed,
   empowers,
   hasKey,
   isLocked,
   isSameMotion,
+  isSameRun,
+  localMonthOf,
   type Mandate,
+  type Monthly,
   type Motion,
+  mandateCalled,
   monthOf,
   NO_BOARD,
   nameOf,
+  openMonths,
 } from "./access.ts";
 export {
   Action,
@@ -32,6 +39,7 @@ export type { Found } from "./discovery.ts";
 export { statementAsCsv, statementAsOfx } from "./export.ts";
 export { pause, type Trying } from "./failover.ts";
 export { type Following, feed } from "./feed.ts";
+export { type AccessChange, type Forecast, forecast, forecastFrom } from "./forecast.ts";
 export { changeOf, type Line, LinePage, pageOf, walkPage } from "./lines.ts";
 export {
   acceptInvitation,
@@ -52,8 +60,10 @@ export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFil
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
 export { PaymentRun, type Progress, payRun, progressOf, RunRefused } from "./pay-run.ts";
+export { foldName, isSameName } from "./payment-name.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
+export { paidRequest } from "./requests.ts";
 export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export { rowsOfSheet } from "./sheet.ts";
 export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";

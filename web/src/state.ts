@@ -5,12 +5,14 @@ import { Roster } from "./blocks.ts";
 import { Key } from "./crypto.ts";
 import { LineChain } from "./lines.ts";
 import { Usage } from "./quotas.ts";
+import { PaidRequests } from "./requests.ts";
 import { RunId } from "./run-id.ts";
 import {
   bytes,
   type Codec,
   concat,
   type Decoded,
+  fixed,
   flag,
   hasBit,
   list,
@@ -93,22 +95,33 @@ const Membership: Codec<{ readonly space: bigint; readonly role: Role; readonly 
   },
 };
 
-const AccountFields = record({
+const AccountHead = record({
   key: Key,
   coop: varint,
-  flags: where(varint, (flags) => flags < 32n, "an account has an unknown flag"),
+  flags: where(varint, (flags) => flags < 128n, "an account has an unknown flag"),
+});
+const AccountFields = record({
   balance: varint,
   used: Used,
   roles: list(Membership),
   usage: Usage,
   lines: LineChain,
 });
-const [STEWARD, FROZEN, EXTENDED, GUARDS, HAS_PAID_MONTHLY] = [1n, 2n, 4n, 8n, 16n];
+const [STEWARD, FROZEN, EXTENDED, GUARDS, HAS_PAID_MONTHLY, HAS_CHANGED_KEY, HAS_PAID_REQUESTS] = [
+  1n,
+  2n,
+  4n,
+  8n,
+  16n,
+  32n,
+  64n,
+];
+const KeyMark = fixed(8);
 const Wards = list(varint);
 const Collected = record({ month: varint, marks: list(varint) });
 
 /** `key` is only its first. `accessOf` says who may act for it. */
-export interface Account extends Omit<Decoded<typeof AccountFields>, "flags"> {
+export interface Account extends Omit<Decoded<typeof AccountHead>, "flags">, Decoded<typeof AccountFields> {
   readonly steward: boolean;
   readonly frozen: boolean;
   readonly extension?: Extension;
@@ -116,28 +129,43 @@ export interface Account extends Omit<Decoded<typeof AccountFields>, "flags"> {
   readonly wards?: readonly bigint[];
   /** The standing payments that it has made, in the last month in which it made any. */
   readonly collected?: Decoded<typeof Collected>;
+  readonly requests?: PaidRequests;
+  /** The first bytes of the key that opened it, once another has been its first. */
+  readonly openedWith?: Uint8Array;
 }
 
 export const Account: Codec<Account> = {
   read(reader) {
-    const { flags, ...fields } = AccountFields.read(reader);
-    const account = { ...fields, steward: (flags & STEWARD) > 0n, frozen: (flags & FROZEN) > 0n };
-    const extended = flags & EXTENDED ? { ...account, extension: Extension.read(reader) } : account;
-    const guarding = flags & GUARDS ? { ...extended, wards: Wards.read(reader) } : extended;
-    return flags & HAS_PAID_MONTHLY ? { ...guarding, collected: Collected.read(reader) } : guarding;
+    const { flags, ...head } = AccountHead.read(reader);
+    return {
+      ...head,
+      steward: (flags & STEWARD) > 0n,
+      frozen: (flags & FROZEN) > 0n,
+      ...(flags & HAS_CHANGED_KEY ? { openedWith: KeyMark.read(reader) } : {}),
+      ...AccountFields.read(reader),
+      ...(flags & EXTENDED ? { extension: Extension.read(reader) } : {}),
+      ...(flags & GUARDS ? { wards: Wards.read(reader) } : {}),
+      ...(flags & HAS_PAID_MONTHLY ? { collected: Collected.read(reader) } : {}),
+      ...(flags & HAS_PAID_REQUESTS ? { requests: PaidRequests.read(reader) } : {}),
+    };
   },
-  encode({ steward, frozen, extension, wards, collected, ...fields }) {
+  encode({ steward, frozen, openedWith, extension, wards, collected, requests, ...fields }) {
     const flags =
       (steward ? STEWARD : 0n) |
       (frozen ? FROZEN : 0n) |
       (extension ? EXTENDED : 0n) |
       (wards ? GUARDS : 0n) |
-      (collected ? HAS_PAID_MONTHLY : 0n);
+      (collected ? HAS_PAID_MONTHLY : 0n) |
+      (openedWith ? HAS_CHANGED_KEY : 0n) |
+      (requests ? HAS_PAID_REQUESTS : 0n);
     return concat(
-      AccountFields.encode({ ...fields, flags }),
+      AccountHead.encode({ ...fields, flags }),
+      ...(openedWith ? [KeyMark.encode(openedWith)] : []),
+      AccountFields.encode(fields),
       ...(extension ? [Extension.encode(extension)] : []),
       ...(wards ? [Wards.encode(wards)] : []),
       ...(collected ? [Collected.encode(collected)] : []),
+      ...(requests ? [PaidRequests.encode(requests)] : []),
     );
   },
 };

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { Action, actionId, signAction, VERDICTS } from "../src/actions.ts";
 import { Anchor, applyEdit, EpochEdit, Genesis } from "../src/blocks.ts";
 import {
+  foldName,
   Malformed,
   parseAccountName,
   parseKeyCode,
@@ -27,6 +28,7 @@ import {
 } from "../src/state.ts";
 import { decode, fromHex, hasBit, record, toHex, varint } from "../src/wire.ts";
 import { Federation, rosterOf } from "./federation.ts";
+import { foreseen } from "./forecasts.ts";
 
 interface Vector {
   readonly name: string;
@@ -50,6 +52,8 @@ function each(kind: string, check: (vector: Vector) => Promise<unknown>): void {
   }
 }
 
+each("paymentNames", async ({ given }) => foldName(given));
+each("forecasts", async ({ given }) => foreseen(fromHex(given)));
 each("varints", async ({ given }) => decode(varint, fromHex(given)));
 each("accountNames", async ({ given }) => parseAccountName(given));
 each("keyCodes", async ({ given }) => toHex(parseKeyCode(given).key));

@@ -1,4 +1,5 @@
 /** Writes docs/vectors.json. Each result is stated here by hand, except for the ids of actions. */
+
 import { writeFileSync } from "node:fs";
 import { Action, actionId, bare, type Operation, VERDICTS } from "../src/actions.ts";
 import {
@@ -17,6 +18,7 @@ import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Payment, Receipt } from "../src/receipts.ts";
 import { concat, MAX_VARINT, toHex } from "../src/wire.ts";
 import { editOf, Federation, KEY, rosterOf, SALT, SEED, utf8 } from "./federation.ts";
+import { forecastVectors } from "./forecasts.ts";
 import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
 
 const REJECTED = "rejected";
@@ -75,13 +77,21 @@ async function actions() {
     },
     { kind: "recover", account: 9n, newKey: await provePossession(KEY, 9n) },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
+    { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n, month: 684n },
+    { kind: "payRequest", recipient: 9n, amount: 450n, reference: "Invoice 7", made: 1_800_000_000n },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
   const post = signed.find(({ operation }) => operation.kind === "post") as Action;
   const join = toHex(Action.encode(await coops.sign({ kind: "join", space: 2n })));
   const withOperation = (hex: string) => join.slice(0, -132) + hex + join.slice(-128);
   return [
-    ...signed.map((action) => vector(action.operation.kind, Action.encode(action), toHex(actionId(action)))),
+    ...signed.map((action) =>
+      vector(
+        action.operation.kind + ("month" in action.operation ? " for a month" : ""),
+        Action.encode(action),
+        toHex(actionId(action)),
+      ),
+    ),
     vector("a post without its body", Action.encode(bare(post)), toHex(actionId(post))),
     vector("another version", `02${join.slice(2)}`),
     vector("a byte short", join.slice(0, -2)),
@@ -310,6 +320,19 @@ const vectors = {
     vector("two digits swapped", "1024-76"),
     vector("no check", "1042"),
   ],
+  paymentNames: [
+    vector("capitals and spaces", " Wages,\u00a0 JANUARY\t", "wages,january"),
+    vector("a space between digits", "Flat 1  12", "flat1 12"),
+    vector("a sharp s", "Stra\u00dfe STRA\u1e9eE", "strassestrasse"),
+    vector("an accent, in either form", "L\u00d6HNE Lo\u0308hne", "lo\u0308hnelo\u0308hne"),
+    vector("Turkish", "K\u0130RA k\u0131ra", "kirakira"),
+    vector("a final sigma", "ΜΙΣΘΟΣ μισθος", "μισθοσμισθοσ"),
+    vector("Cyrillic", "АРЕНДА", "аренда"),
+    vector("wide forms", "家賃\u3000Ａ１", "家賃a1"),
+    vector("what cannot be seen", "\ufeffRe\u00adnt\u200b", "rent"),
+    vector("signs", "$1 \\ 🌱", "$1\\🌱"),
+  ],
+  forecasts: forecastVectors(),
   keyCodes: [
     vector("a code", code, toHex(KEY.publicKey)),
     vector(

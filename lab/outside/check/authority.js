@@ -1,8 +1,8 @@
-// Who may spend, as docs/ACCESS.md promises it. It knows less than the model and shares nothing with it: only what must have happened first.
+// Who may spend, as docs/ACCESS.md promises it. It knows less than the model and shares no rule with it: only what must have happened first.
+import { folded, monthOf } from './names.js';
+
 const DONE = 0;
 const LEAST_QUORUM = 2;
-
-const monthOf = (time) => new Date(time).toISOString().slice(0, 7);
 
 /** Yields each payment or new key in the order that nobody with the right to do so had allowed. */
 export function* unauthorised(order) {
@@ -22,26 +22,27 @@ export function* unauthorised(order) {
 
     if (kind === 'enrol' || kind === 'appointSteward') of(created - 1).keys.add(operation.key);
     if (kind === 'addKey' || kind === 'rotateKey') own.keys.add(operation.key);
-    if (motion.kind && account !== signer && !of(account).trustees.has(`${signer} ${key}`)) yield { position, why: 'a stranger has voted' };
+    if (motion.kind && account !== signer && !of(account).trustees.has(signer)) yield { position, why: 'a stranger has voted' };
     if (motion.kind === 'keepOnly') of(account).recoveries.push({ signer, key: motion.key });
     if (motion.kind === 'grant') of(account).grants.push({ signer, ...motion.mandate, paidMonths: new Set() });
-    if (motion.kind === 'cancel') of(account).grants.filter(({ name }) => name === motion.name).forEach((grant) => (grant.isCancelled = true));
+    if (motion.kind === 'cancel') of(account).grants.filter(({ name }) => folded(name) === folded(motion.name)).forEach((grant) => (grant.isCancelled = true));
     if (motion.kind === 'appoint') {
-      motion.board.trustees.forEach((trustee) => of(account).trustees.add(`${trustee.account} ${trustee.key}`));
+      motion.board.trustees.forEach((trustee) => of(account).trustees.add(trustee.account));
       // Only an account's first board takes effect at once, and only if it has one key.
       of(account).isTreasury = motion.board.areOfficers && of(account).keys.size === 1 && of(account).isTreasury === undefined;
     }
 
-    if (kind === 'transfer' && own.isTreasury) yield { position, why: 'a treasury has paid without a mandate' };
-    if (kind === 'payBatch' && own.isTreasury && backers(own.grants.filter(({ root, name }) => root === operation.root && name === operation.name)) < LEAST_QUORUM) {
+    if ((kind === 'transfer' || kind === 'payRequest') && own.isTreasury) yield { position, why: 'a treasury has paid without a mandate' };
+    if (kind === 'payBatch' && own.isTreasury && backers(own.grants.filter(({ root, name }) => root === operation.root && folded(name) === folded(operation.name))) < LEAST_QUORUM) {
       yield { position, why: 'fewer than two officers approved the run' };
     }
     if (kind === 'collect') {
+      const month = operation.month ?? monthOf(block.time);
       const payer = of(operation.payer);
-      const grants = payer.grants.filter((grant) => ['name', 'recipient', 'amount'].every((field) => grant[field] === operation[field]));
+      const grants = payer.grants.filter((grant) => folded(grant.name) === folded(operation.name) && ['recipient', 'amount'].every((field) => grant[field] === operation[field]));
       // An officer's vote may wait for the others' while an earlier mandate is cancelled.
-      const unspent = grants.find((grant) => (!grant.isCancelled || grant.signer !== operation.payer) && !grant.paidMonths.has(monthOf(block.time)));
-      unspent?.paidMonths.add(monthOf(block.time));
+      const unspent = grants.find((grant) => (!grant.isCancelled || grant.signer !== operation.payer) && !grant.paidMonths.has(month));
+      unspent?.paidMonths.add(month);
       if (!unspent || (payer.isTreasury && backers(grants) < LEAST_QUORUM)) yield { position, why: 'no mandate was granted for it, or that is cancelled or spent' };
     }
   }

@@ -1,7 +1,7 @@
 // Every account's lines, worked out from the final order alone.
-import { ISSUED, NONE, NO_LINES, PAID, RECEIVED, UNMOVED, extended } from '../protocol/lines.js';
+import { BOUNCED, ISSUED, NONE, NO_LINES, PAID, RECEIVED, UNMOVED, extended } from '../protocol/lines.js';
 
-const DONE = 0;
+const [DONE, PAYER_SHORT] = [0, 62];
 
 export class Books {
   #entries = new Map();
@@ -30,7 +30,7 @@ export class Books {
   }
 
   #enter(place, credit, isDone, { signer, ...signed }) {
-    const parties = isDone && credit ? [signer, credit.payer, credit.recipient] : [signer];
+    const parties = isDone && credit ? [signer, credit.payer, credit.recipient] : signed.verdict === PAYER_SHORT ? [signer, credit?.payer] : [signer];
     for (const account of new Set(parties.filter((party) => party !== undefined))) {
       const line = { ...place, ...(account === signer ? signed : { numberPlusOne: 0 }), ...flowOf(account, credit, isDone, signer) };
       this.#of(account).push({ line, chain: extended(this.#of(account).at(-1)?.chain ?? NO_LINES, line) });
@@ -41,7 +41,7 @@ export class Books {
 /** Issued credits have no payer. */
 function creditOf({ signer, operation }) {
   const { kind, payer, recipient, amount, reference, name, change } = operation;
-  if (kind === 'transfer') return { payer: signer, recipient, amount, reference };
+  if (kind === 'transfer' || kind === 'payRequest') return { payer: signer, recipient, amount, reference };
   if (kind === 'collect') return { payer, recipient, amount, reference: name };
   return kind === 'enact' && change.kind === 'issue' && { recipient: change.recipient, amount: change.amount, reference: '' };
 }
@@ -50,6 +50,6 @@ function flowOf(account, credit, isDone, signer) {
   if (!credit) return { flow: NONE };
   const { payer, recipient, amount, reference } = credit;
   if (payer === undefined) return isDone && account === recipient ? { flow: ISSUED, counterparty: signer, amount, reference } : { flow: NONE };
-  const flow = !isDone || payer === recipient ? UNMOVED : account === payer ? PAID : RECEIVED;
+  const flow = !isDone && account !== signer ? BOUNCED : !isDone || payer === recipient ? UNMOVED : account === payer ? PAID : RECEIVED;
   return { flow, counterparty: account === payer ? recipient : payer, amount, reference };
 }

@@ -1,7 +1,7 @@
 // An account's chain of lines: docs/PROTOCOL.md, section 6.1.
 import { Reader, demand, fromHex, join, octet, sha256, text, varint } from './encoding.js';
 
-export const [NONE, PAID, RECEIVED, ISSUED, UNMOVED] = [0, 1, 2, 3, 4];
+export const [NONE, PAID, RECEIVED, ISSUED, UNMOVED, BOUNCED] = [0, 1, 2, 3, 4, 5];
 export const NO_LINES = { position: 0, head: '00'.repeat(32) };
 
 export const encodeChain = ({ position, head }) => (position === 0 ? varint(0) : join(varint(position), fromHex(head)));

@@ -48,6 +48,7 @@ const mandate = (r) =>
   oneOf(r, {
     1: () => ({ kind: 'forRun', key: r.hex(), name: r.text(), rowCount: r.varint(), root: r.hex(), credits: r.varint() }),
     2: () => ({ kind: 'monthly', key: r.hex(), name: r.text(), recipient: r.varint(), amount: r.varint(), nextMonth: r.varint() }),
+    3: () => ({ kind: 'monthly', key: r.hex(), name: r.text(), recipient: r.varint(), amount: r.varint(), nextMonth: r.varint(), isHeld: true }),
   });
 
 const motion = (r) =>
@@ -100,6 +101,8 @@ const operation = (r) =>
     31: () => ({ kind: 'vote', account: r.varint(), motion: motion(r) }),
     32: () => ({ kind: 'recover', account: r.varint(), key: r.hex(), possession: r.hex(64) }),
     33: () => ({ kind: 'collect', payer: r.varint(), name: r.text(), recipient: r.varint(), amount: r.varint() }),
+    35: () => ({ kind: 'payRequest', recipient: r.varint(), amount: r.varint(), reference: r.text(), made: r.varint() }),
+    36: () => ({ kind: 'collect', payer: r.varint(), name: r.text(), recipient: r.varint(), amount: r.varint(), month: r.varint() }),
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
   });
 
@@ -166,9 +169,10 @@ const access = (r) => ({
 
 function account(r) {
   const [key, coop, flags] = [r.hex(), r.varint(), r.octet()];
-  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
+  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, openedWith: flags & 32 ? r.hex(8) : null, balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
   return { ...fields, access: flags & 4 ? access(r) : null, wards: flags & 8 ? r.list(() => r.varint()) : [],
-    collected: flags & 16 ? { month: r.varint(), marks: r.list(() => r.varint()) } : null };
+    collected: flags & 16 ? { month: r.varint(), marks: r.list(() => r.varint()) } : null,
+    requests: flags & 64 ? { completeFrom: r.varint(), entries: r.list(() => ({ mark: r.varint(), made: r.varint() })) } : null };
 }
 
 const listing = (r) => ({ account: r.varint(), moderator: r.varint(), isBan: r.flag() });

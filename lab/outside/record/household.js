@@ -1,6 +1,6 @@
 // A few members who cannot get along. In a quarrel one has two devices and two friends. Thief, owner, guardians and landlord all act at once, so the order decides.
 import { setTimeout as sleep } from 'node:timers/promises';
-import { monthOf } from '../check/access.js';
+import { monthOf } from '../check/names.js';
 import { batchesOf, keyPair, motions, operations } from '../protocol/actions.js';
 
 const DELAY_SECONDS = 1;
@@ -60,6 +60,8 @@ export class Household {
     const deeds = [
       rent, rent, vote(motions.cancel('rent')), operations.collect(account, 'rent', landlord, RENT), operations.collect(account, 'rent', landlord, RENT + 1),
       vote(motions.grantRun(owner.keys.key, 'wages', rows, 7)), batchesOf('wages', rows)[0], operations.transfer(landlord, 1),
+      operations.collectMonth(account, 'Rent', landlord, RENT, monthOf(Date.now())), operations.transfer(landlord, RENT, 'RENT '), operations.transfer(landlord, CREDITS - RENT + 1),
+      operations.payRequest(landlord, 2, 'Invoice 7', 0), operations.payRequest(landlord, 2, 'invoice7', 1), batchesOf('Wages', rows)[0],
       vote(motions.halt()), vote(motions.withdraw()), vote(motions.withdraw()), vote(motions.revoke(stolen.key)), vote(motions.revoke(owner.keys.key)),
       operations.recover(account, fresh), operations.recover(account, fresh),
     ];

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +19,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "access", description = "Name guardians or officers, lock an account, and recover one.")
 final class AccessCommands {
-    private static final String TRUSTEES_HELP = "Two to seven accounts. Each acts with the key that is its first now.";
+    private static final String TRUSTEES_HELP =
+            "Two to seven accounts. Each acts with any key that it has at the time.";
     private static final String QUORUM_HELP = "How many of them decide (default: ${DEFAULT-VALUE}).";
 
     @Command(name = "guardians", description = "Name those who can lock your account, and recover it after a delay.")
@@ -83,10 +85,22 @@ final class AccessCommands {
     }
 
     private static List<Board.Trustee> trustees(Voting voting, Session session, List<String> accounts) {
-        return accounts.stream()
-                .map(voting.acting().wallet()::account)
-                .map(account -> new Board.Trustee(
-                        account, session.access(account).keys().getFirst()))
-                .toList();
+        // Those who vote for one board must name it alike, though a trustee changes keys between their votes.
+        List<Long> wanted =
+                accounts.stream().map(voting.acting().wallet()::account).toList();
+        return session.access(voting.ward()).votes().stream()
+                .flatMap(vote ->
+                        vote.motion() instanceof Motion.Appoint(Board board) ? Stream.of(board) : Stream.empty())
+                .map(Board::trustees)
+                .filter(moved -> moved.stream()
+                        .map(Board.Trustee::account)
+                        .sorted()
+                        .toList()
+                        .equals(wanted.stream().sorted().toList()))
+                .findFirst()
+                .orElseGet(() -> wanted.stream()
+                        .map(account -> new Board.Trustee(
+                                account, session.access(account).keys().getFirst()))
+                        .toList());
     }
 }

@@ -71,6 +71,7 @@ final class EqualActions {
                     Operation.RotateKey _,
                     Operation.Recover _,
                     Operation.Collect _,
+                    Operation.PayRequest _,
                     Operation.Invite _,
                     Operation.Join _,
                     Operation.Leave _,

@@ -10,8 +10,10 @@ import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
@@ -19,15 +21,13 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.YearMonth;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +53,7 @@ final class MandateCommands {
                 normal,
                 payee,
                 amount,
-                Mandate.Monthly.number(firstMonth(voting, Optional.ofNullable(from), normal, payee, session)))));
+                Months.number(firstMonth(voting, Optional.ofNullable(from), normal, payee, session)))));
     }
 
     /** The ledger refuses a mandate for a month that an ended one has paid. This finds that out before a vote, and says why. */
@@ -61,13 +61,13 @@ final class MandateCommands {
             Voting voting, Optional<YearMonth> from, String name, long payee, Session session) {
         long payer = voting.ward();
         Reading<Account> present = session.read(new Query.OfAccount(payer));
-        YearMonth month = YearMonth.from(
-                Instant.ofEpochMilli(present.block().timeMillis()).atZone(ZoneOffset.UTC));
+        YearMonth month = Months.named(monthOf(present.block().timeMillis()));
         if (from.filter(named -> named.isAfter(month)).isPresent()) {
             return from.get();
         }
         boolean stands = present.value()
                 .flatMap(found -> found.accessAt(present.block().timeMillis()).mandate(name))
+                .filter(found -> !found.held())
                 .isPresent();
         if (stands) {
             // This may be the repeat of the command that granted it. A new vote could arrive after it is collected and
@@ -80,10 +80,10 @@ final class MandateCommands {
                 .map(Statement.Entry::line)
                 .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
                         && line.counterparty() == payee
-                        && line.reference().equals(name))) {
+                        && PaymentName.same(line.reference(), name))) {
             throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
                     + Words.harmless(name) + "\" in " + month + " already. Add --from " + month.plusMonths(1)
-                    + ". To pay for this month once more, use 'commons pay'");
+                    + ". To pay for this month once more, use 'commons pay' with another reference");
         }
         return from.orElse(month);
     }
@@ -99,7 +99,7 @@ final class MandateCommands {
         voting.vote(session -> {
             session.read(new Query.OfRun(voting.ward(), run.id().name()))
                     .value()
-                    .filter(known -> known.unpaid().isEmpty() || !known.id().equals(run.id()))
+                    .filter(known -> known.unpaid().isEmpty() || !known.id().isSameAs(run.id()))
                     .ifPresent(known -> {
                         throw new CommandException(String.format(
                                 Locale.ROOT,
@@ -112,6 +112,23 @@ final class MandateCommands {
         });
     }
 
+    @Command(
+            name = "confirm",
+            description = "Let a monthly payment go on that has been held since your account was recovered.")
+    void confirm(@Mixin Voting voting, @Parameters(paramLabel = "NAME") String name) throws IOException {
+        voting.vote(session -> {
+            if (!(session.access(voting.ward())
+                                    .mandate(PaymentRun.normalised(name))
+                                    .orElse(null)
+                            instanceof Mandate.Monthly monthly)
+                    || !monthly.held()) {
+                throw new CommandException("nothing was sent, because as of " + session.asOf()
+                        + " no monthly payment called \"" + Words.harmless(name) + "\" is held");
+            }
+            return new Motion.Grant(monthly.confirmedBy(senderOf(voting, session)));
+        });
+    }
+
     @Command(name = "cancel", description = "End a mandate. One officer is enough.")
     void cancel(@Mixin Voting voting, @Parameters(paramLabel = "NAME") String name) throws IOException {
         voting.vote(_ -> new Motion.Cancel(PaymentRun.normalised(name)));
@@ -120,13 +137,14 @@ final class MandateCommands {
     @Command(
             name = "collect",
             description =
-                    "Make the monthly payments that are due from these accounts to you, or from you. It is safe to repeat.")
+                    "Make the monthly payments that are due from these accounts to you, or from you, for the month that it is here. It is safe to repeat.")
     void collect(@Mixin Acting acting, @Parameters(paramLabel = "PAYER", arity = "1..*") List<String> payers)
             throws IOException {
         Dues due = duesFrom(payers, acting);
         if (due.payments().isEmpty()) {
             due.requireCurrent();
             due.requireOfThisMonth();
+            due.requireMandates();
             acting.home().say("Nothing is due.");
             return;
         }
@@ -145,13 +163,30 @@ final class MandateCommands {
         Dues left = duesFrom(payers, acting);
         if (!left.payments().isEmpty()) {
             throw new CommandException(left.payments().size() + " of "
-                    + Math.max(left.payments().size(), due.payments().size()) + " payments are not proved to be made");
+                    + Math.max(left.payments().size(), due.payments().size()) + " payments are not proved to be made"
+                    + left.gap().map(words -> ", and " + words).orElse(""));
         }
         left.requireOfThisMonth();
+        left.requireMandates();
         acting.home().say(hasFailed ? "Nothing more is due." : "All that was due is paid.");
     }
 
-    private record Dues(List<Operation.Collect> payments, long asOfMillis) {
+    /** @param withoutMandate the payers who have set up no monthly payment to the signer, or have ended it */
+    private record Dues(List<Operation.Collect> payments, List<Long> withoutMandate, long asOfMillis) {
+        void requireMandates() {
+            if (gap().isPresent()) {
+                throw new CommandException(gap().get() + ". Nothing else is due.");
+            }
+        }
+
+        Optional<String> gap() {
+            return withoutMandate.stream()
+                    .map(AccountName::of)
+                    .reduce((some, next) -> some + ", " + next)
+                    .map(names -> "there is no monthly payment to collect from " + names
+                            + ": none was set up, or it has ended");
+        }
+
         /** An old answer is good for finding what is due, but does not show that nothing is. */
         void requireCurrent() {
             if (System.currentTimeMillis() - asOfMillis > LedgerClock.MAX_AGE.toMillis()) {
@@ -162,7 +197,7 @@ final class MandateCommands {
         /** An answer that passes for current may still be from the month before. */
         void requireOfThisMonth() {
             long latestMillis = Math.max(System.currentTimeMillis(), asOfMillis + LedgerClock.MAX_AGE.toMillis());
-            if (Mandate.Monthly.monthOf(latestMillis) > Mandate.Monthly.monthOf(asOfMillis)) {
+            if (monthOf(latestMillis) > monthOf(asOfMillis)) {
                 throw unknown();
             }
         }
@@ -175,26 +210,36 @@ final class MandateCommands {
 
     private static Dues duesFrom(List<String> payers, Acting acting) throws IOException {
         var due = new ArrayList<Operation.Collect>();
+        var withoutMandate = new ArrayList<Long>();
+        long signer = acting.signersAccount();
         long oldestMillis = Long.MAX_VALUE;
         try (Session session = acting.open()) {
-            for (String payer : payers) {
-                due.addAll(dueFrom(acting.wallet().account(payer), acting.signersAccount(), session));
+            for (long payer :
+                    payers.stream().map(acting.wallet()::account).distinct().toList()) {
+                List<Mandate.Monthly> mandates = session.access(payer)
+                        .monthlies()
+                        .filter(monthly -> signer == payer || signer == monthly.recipient())
+                        .toList();
+                if (mandates.isEmpty()) {
+                    withoutMandate.add(payer);
+                }
+                long month = monthOf(session.client().clock().newestBlockMillis());
+                mandates.stream()
+                        .filter(monthly -> monthly.isDueIn(month))
+                        .map(monthly -> new Operation.Collect(
+                                payer, monthly.name(), monthly.recipient(), monthly.amount(), month))
+                        .forEach(due::add);
                 oldestMillis = Math.min(oldestMillis, session.lastReadMillis());
             }
         }
-        return new Dues(due, oldestMillis);
+        return new Dues(due, withoutMandate, oldestMillis);
     }
 
-    private static List<Operation.Collect> dueFrom(long payer, long signer, Session session) {
-        return session.access(payer).mandates().stream()
-                .flatMap(mandate -> mandate instanceof Mandate.Monthly monthly ? Stream.of(monthly) : Stream.empty())
-                .filter(monthly -> (signer == payer || signer == monthly.recipient())
-                        && monthly.isDueAt(session.client().clock().newestBlockMillis()))
-                .map(monthly -> new Operation.Collect(payer, monthly.name(), monthly.recipient(), monthly.amount()))
-                .toList();
+    private static long monthOf(long timeMillis) {
+        return Months.at(timeMillis, ZoneId.systemDefault());
     }
 
-    /** A treasury's mandates name its first key, and a member's the one that signs. */
+    /** A treasury's mandates name any key, and a member's the one that signs. */
     private static PublicKey senderOf(Voting voting, Session session) {
         Access access = session.access(voting.ward());
         return access.board().areOfficers()

@@ -3,6 +3,8 @@ package coop.tidewater.cli;
 import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.Forecasts;
+import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
 import java.io.IOException;
@@ -23,6 +25,9 @@ final class Voting {
             description = "The account that you are a guardian or an officer of (default: your own).")
     private @Nullable String account;
 
+    @Option(names = "--dry-run", description = "Only say what it would do, and when.")
+    private boolean isDryRun;
+
     Acting acting() {
         return acting;
     }
@@ -36,8 +41,18 @@ final class Voting {
     }
 
     /** A vote that is done may have changed nothing yet, so it shows where the account stands. */
-    void cast(Function<Session, Operation> vote) throws IOException {
-        if (acting.perform(vote).isPresent()) {
+    void cast(Function<Session, Operation.OfAccess> vote) throws IOException {
+        if (isDryRun) {
+            try (Session session = acting.open()) {
+                Forecast forecast = Forecasts.of(
+                        session.client(),
+                        acting.signersAccount(),
+                        acting.key().secret().publicKey(),
+                        vote.apply(session));
+                acting.home().say("Nothing was sent.");
+                AccessWords.linesOf(forecast).forEach(line -> acting.home().say("  " + line));
+            }
+        } else if (acting.perform(vote::apply).isPresent()) {
             try (Session session = acting.open()) {
                 AccessWords.linesOf(session.access(ward()))
                         .forEach(line -> acting.home().say("  " + line));

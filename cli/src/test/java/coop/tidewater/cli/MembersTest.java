@@ -43,7 +43,12 @@ class MembersTest {
     private static void collectsTheRentOnce(SmallNetwork network) {
         assertThat(network.succeeds("mandate monthly Rent bob 300 --as alice"))
                 .contains("may pay 300 credits a month to 1-95");
-        assertThat(network.succeeds("mandate collect alice carol --as bob")).contains("All that was due is paid");
+        assertThat(network.succeeds("mandate collect alice --as bob")).contains("All that was due is paid");
+        assertThat(network.fails("mandate collect alice carol --as bob"))
+                .contains("no monthly payment to collect from 2-92");
+        network.succeeds("mandate monthly Rent bob 5000 --as carol");
+        assertThat(network.fails("mandate collect carol --as bob")).contains("the payer has too few");
+        assertThat(network.succeeds("statement carol")).contains("refused: payer short,1-95,Rent");
         assertThat(network.succeeds("mandate collect alice --as alice")).contains("Nothing is due");
         assertThat(network.succeeds("mandate cancel Rent --as alice")).doesNotContain("may pay");
     }
@@ -63,6 +68,9 @@ class MembersTest {
 
     private static void recovers(SmallNetwork network) throws IOException {
         network.succeeds("access guardians bob carol --delay 1 --as alice");
+        assertThat(network.succeeds(
+                        "access revoke " + network.wallet().key("bob").secret().publicKey() + " --dry-run --as alice"))
+                .contains("would take effect at", "1-95 is no longer a guardian", "2-92 is no longer a guardian");
         network.succeeds("key new tablet");
         network.succeeds("key add tablet --as alice");
         network.succeeds("pay bob 1 --as tablet");

@@ -372,11 +372,12 @@ class RepeatsTest {
         network.succeeds("mandate collect alice --as bob");
         network.succeeds("key new phone");
         network.succeeds("key rotate phone --as alice");
+        network.succeeds("mandate cancel Rent --as phone");
 
         assertThat(network.fails("mandate monthly Rent bob 300 --as phone")).contains("already", "--from");
         assertThat(network.fails("mandate monthly Rent bob 300 --as phone --from 2020-01"))
                 .contains("already", "--from");
-        network.succeeds("mandate collect alice --as bob");
+        assertThat(network.fails("mandate collect alice --as bob")).contains("no monthly payment");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }
 
@@ -462,7 +463,7 @@ class RepeatsTest {
                             "mandate monthly Rent bob 300 --as alice --timeout 120 --node " + lagging.listen()))
                     .contains("not due in this month");
         }
-        network.succeeds("mandate collect alice --as bob");
+        assertThat(network.fails("mandate collect alice --as bob")).contains("no monthly payment");
         assertThat(network.succeeds("balance alice")).contains("has 700 credits");
     }
 

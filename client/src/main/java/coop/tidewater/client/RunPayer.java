@@ -190,11 +190,7 @@ public final class RunPayer {
         if (!access.board().areOfficers()) {
             return Long.MAX_VALUE;
         }
-        return access.mandate(run.id().name()).orElse(null) instanceof Mandate.ForRun mandate
-                        && mandate.key().equals(key.publicKey())
-                        && mandate.run().equals(run.id())
-                ? mandate.credits()
-                : 0;
+        return access.approvalOf(run.id()).map(Mandate.ForRun::credits).orElse(0L);
     }
 
     private RunRecord record() {

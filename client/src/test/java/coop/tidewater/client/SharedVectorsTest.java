@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.access.Electorate;
+import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochEdit;
@@ -34,6 +38,7 @@ import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -70,6 +75,40 @@ class SharedVectorsTest {
         return each(
                 "accountNames",
                 vector -> String.valueOf(AccountName.parse(vector.get("given").asString())));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> paymentNames() {
+        return each(
+                "paymentNames", vector -> PaymentName.fold(vector.get("given").asString()));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> forecasts() {
+        return each("forecasts", vector -> {
+            var in = new Decoder(bytes(vector.get("given")));
+            long timeMillis = in.varint();
+            List<Account> accounts = in.list(4, Account::decode);
+            Forecast found = Forecast.of(
+                    new Electorate(number -> Optional.of(accounts.get((int) number)), timeMillis),
+                    in.varint(),
+                    PublicKey.decode(in),
+                    (Operation.OfAccess) Operation.decode(in));
+            var goesOn = new Encoder();
+            found.goesOn().ifPresent(motion -> motion.encode(goesOn));
+            return Stream.<Stream<?>>of(
+                            Stream.of(words(found.verdict())),
+                            Stream.of(words(found.when())),
+                            Stream.of(found.locked()),
+                            found.dueMillis().stream().boxed(),
+                            Stream.of(HexFormat.of().formatHex(goesOn.buffer(), 0, Math.min(2, goesOn.size()))),
+                            found.removedKeys().stream().map(key -> key.bytes()[0]),
+                            found.removedTrustees().stream(),
+                            found.heldMandates().stream().map(Mandate::name),
+                            found.endedMandates().stream().map(Mandate::name))
+                    .map(part -> part.map(Object::toString).collect(Collectors.joining(",")))
+                    .collect(Collectors.joining("; "));
+        });
     }
 
     @TestFactory
@@ -142,6 +181,8 @@ class SharedVectorsTest {
                 new Operation.Vote(9, new Motion.Grant(new Mandate.ForRun(KEY.publicKey(), wages().id(), 500)));
             case "recover" -> new Operation.Recover(9, NewKey.forRotation(KEY, 9));
             case "collect" -> new Operation.Collect(9, "Rent", 7, 450);
+            case "collect for a month" -> new Operation.Collect(9, "Rent", 7, 450, 684);
+            case "payRequest" -> new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "rotateKey" -> new Operation.RotateKey(NewKey.forRotation(KEY, 7));
             case "createSpace" -> new Operation.CreateSpace("\uFEFFGärten 🌱", true);
@@ -231,8 +272,8 @@ class SharedVectorsTest {
         }
     }
 
-    private static String words(Verdict verdict) {
-        return verdict.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    private static String words(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
     private static byte[] bytes(JsonNode hex) {

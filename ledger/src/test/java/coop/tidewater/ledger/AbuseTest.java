@@ -8,9 +8,9 @@ import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
@@ -32,6 +32,7 @@ class AbuseTest {
 
     private final Town town = new Town();
     private Ledger ledger = town.open();
+    private long nextRecruit = Town.operator(4);
 
     @Test
     void aStewardAndItsRecruitsCannotFillTheHeap() {
@@ -41,12 +42,11 @@ class AbuseTest {
         founding.weigh(Town.COOP, 2000);
         founding.weigh(0, 2_000_000);
         ledger = Ledger.open(Town.found(founding, 4, Genesis.Discipline.STANDARD), store);
-        var enrol = new Operation.Enrol(NewKey.forEnrolment(Town.keyOf(STEWARD)));
 
-        order(3000, () -> action(STEWARD, enrol));
+        order(3000, () -> action(STEWARD, Town.enrolment(nextRecruit++)));
         var random = new Random(1);
         order(20_000, () -> action(random.nextInt(100, 3000), new Operation.CreateSpace("mine", true)));
-        order(20_000, () -> action(STEWARD, enrol));
+        order(20_000, () -> action(STEWARD, Town.enrolment(nextRecruit++)));
 
         StateSummary state = ledger.read(new Query.OfAccount(0)).proof().summary();
         assertThat(state.accounts().count() + state.spaces().count()).isBetween(3000L, 5000L);
@@ -70,8 +70,7 @@ class AbuseTest {
         Founding founding = Founding.inStore(store, Town.FOUNDED_MILLIS);
         founding.weigh(0, 2_000_000);
         ledger = Ledger.open(Town.found(founding, 4, Genesis.Discipline.STANDARD), store);
-        var enrol = new Operation.Enrol(NewKey.forEnrolment(Town.keyOf(STEWARD)));
-        order(1000, () -> action(STEWARD, enrol));
+        order(1000, () -> action(STEWARD, Town.enrolment(nextRecruit++)));
         var recruits = LongStream.iterate(0, i -> i + 1).map(i -> 100 + i % 100).iterator();
         order(1000, () -> action(recruits.nextLong(), new Operation.Join(COMMONS)));
 
@@ -157,9 +156,8 @@ class AbuseTest {
         return action(signer, town.nextNumber(signer), operation);
     }
 
-    /** The recruits have the steward's key. */
     private Action action(long signer, long number, Operation operation) {
-        long keyHolder = signer < Town.MEMBERS ? signer : STEWARD;
-        return town.unsigned(signer, Town.keyOf(keyHolder).publicKey(), number, Action.NO_EXPIRY, operation);
+        PublicKey key = signer < Town.MEMBERS ? Town.keyOf(signer).publicKey() : Town.recruitsKey(signer);
+        return town.unsigned(signer, key, number, Action.NO_EXPIRY, operation);
     }
 }

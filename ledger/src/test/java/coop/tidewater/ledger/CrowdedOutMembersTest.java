@@ -8,7 +8,6 @@ import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Budget;
@@ -26,11 +25,11 @@ class CrowdedOutMembersTest {
     private static final List<Long> HOSTILE = List.of(1L, 2L, 5L, 6L, 7L, 8L, 9L, 10L);
     private static final Limit SMALL = new Limit(32 << 20, 0);
     private static final Operation SPACE = new Operation.CreateSpace("mine", true);
-    private static final Operation ENROL = new Operation.Enrol(NewKey.forEnrolment(Town.keyOf(STEWARD)));
     private static final Operation POST = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
 
     private Town town = new Town(Budget.BASE);
     private Ledger ledger = town.open();
+    private long nextRecruit = Town.operator(4);
 
     @Test
     void aFewCannotFillTheMemory() {
@@ -76,7 +75,7 @@ class CrowdedOutMembersTest {
         open(Budget.BASE.withAllowances(new Limit(8 << 20, 0), Budget.BASE.personal()));
         HOSTILE.subList(0, 4).forEach(hostile -> exhaust(hostile, self -> new Operation.Transfer(self, 1)));
 
-        assertThat(ledger.overQuota(town.action(STEWARD, ENROL))).isEmpty();
+        assertThat(ledger.overQuota(town.action(STEWARD, enrolment()))).isEmpty();
     }
 
     @Test
@@ -84,7 +83,7 @@ class CrowdedOutMembersTest {
             value = "load-15: a steward can spend its own co-op's budget",
             withExceptions = AssertionError.class)
     void norCanASteward() {
-        exhaust(STEWARD, _ -> ENROL);
+        exhaust(STEWARD, _ -> enrolment());
 
         assertServed(SPACE);
     }
@@ -94,17 +93,22 @@ class CrowdedOutMembersTest {
             value = "load-15: a steward's recruits pass for modest members",
             withExceptions = AssertionError.class)
     void norItsRecruitsThoughItLeavesAQuarterItself() {
-        long first = town.perform(ledger, STEWARD, ENROL).created().orElseThrow();
+        long first = nextRecruit;
+        order(List.of(action(STEWARD, town.nextNumber(STEWARD), enrolment())));
         enrolUpToThreeQuarters();
         for (long recruit = first; recruit < first + 100; recruit++) {
             long signer = recruit;
             order(LongStream.range(0, 4)
-                    .mapToObj(number ->
-                            town.unsigned(signer, Town.keyOf(STEWARD).publicKey(), number, Action.NO_EXPIRY, SPACE))
+                    .mapToObj(
+                            number -> town.unsigned(signer, Town.recruitsKey(signer), number, Action.NO_EXPIRY, SPACE))
                     .toList());
         }
 
         assertServed(SPACE);
+    }
+
+    private Operation enrolment() {
+        return Town.enrolment(nextRecruit++);
     }
 
     private void open(Budget budget) {
@@ -115,7 +119,7 @@ class CrowdedOutMembersTest {
     /** As in a small co-op, most of the memory is the accounts'. */
     private void enrolUpToThreeQuarters() {
         order(LongStream.range(0, Budget.BASE.memory().bytes() * 3 / 4 / Prices.ACCOUNT_BYTES)
-                .mapToObj(_ -> action(STEWARD, town.nextNumber(STEWARD), ENROL))
+                .mapToObj(_ -> action(STEWARD, town.nextNumber(STEWARD), enrolment()))
                 .toList());
     }
 

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
@@ -167,6 +169,21 @@ final class NaiveState implements Records {
     @Override
     public Array<RunRecord> runs() {
         return new ListArray<>(runList);
+    }
+
+    @Override
+    public OptionalLong accountOpenedWith(PublicKey key) {
+        return LongStream.range(0, accountList.size())
+                .filter(number -> {
+                    Account account = accountList.get((int) number);
+                    return account.extras().openedWith().orElse(Account.markOf(account.key())) == Account.markOf(key);
+                })
+                .findFirst();
+    }
+
+    @Override
+    public Optional<RunRecord> runCalled(long payer, String name) {
+        return runList.stream().filter(run -> run.isCalled(payer, name)).findFirst();
     }
 
     @Override

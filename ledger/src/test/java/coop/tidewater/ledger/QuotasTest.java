@@ -120,7 +120,7 @@ class QuotasTest {
         vote(COOP, Budget.BASE.withMemoryBytes(coop(COOP).usage().of(Quota.MEMORY) + Prices.ACCOUNT_BYTES));
         var enrol = new Operation.Enrol(NewKey.forEnrolment(Town.key("new")));
         assertThat(takesPosition(STEWARD, enrol)).isTrue();
-        Action second = town.action(STEWARD, enrol);
+        Action second = town.action(STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key("newer"))));
         assertThat(town.order(ledger, second).size()).isZero();
         assertThat(ledger.overQuota(second)).contains(new OverQuota(Quota.MEMORY, true, 0));
         assertThat(takesPosition(4, PAYMENT)).isTrue();
@@ -173,7 +173,7 @@ class QuotasTest {
                 .forEach(i -> town.order(ledger, numbered(2 * i, PAYMENT)));
         // A sixteenth of the budget must be enough for a page.
         IntStream.range(0, 40)
-                .forEach(_ -> takesPosition(STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key("new")))));
+                .forEach(i -> takesPosition(STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key("new " + i)))));
         long heldBytes = coop(COOP).usage().of(Quota.MEMORY);
         vote(COOP, Budget.BASE.withMemoryBytes(heldBytes));
         Action scattered = numbered(100, PAYMENT);

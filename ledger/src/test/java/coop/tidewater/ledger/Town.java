@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
@@ -116,6 +117,15 @@ final class Town {
 
     static SigningKey keyOf(long account) {
         return key("account " + account);
+    }
+
+    /** For tests of many, which skip the signatures. */
+    static Operation enrolment(long recruit) {
+        return new Operation.Enrol(new NewKey(recruitsKey(recruit), Signature.of(new byte[Signature.BYTES])));
+    }
+
+    static PublicKey recruitsKey(long recruit) {
+        return PublicKey.of(seed("recruit " + recruit));
     }
 
     /** The founding operators' accounts follow the members'. */

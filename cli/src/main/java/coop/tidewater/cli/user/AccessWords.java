@@ -3,12 +3,14 @@ package coop.tidewater.cli.user;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.time.Duration;
-import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,8 +18,6 @@ import java.util.stream.Collectors;
 
 /** Says in plain words who may act for an account, and what they have voted for. */
 public final class AccessWords {
-    private static final long LAST_MONTH = Mandate.Monthly.number(YearMonth.of(9999, 12));
-
     private AccessWords() {}
 
     /** A line for each key, trustee, vote and mandate. */
@@ -28,11 +28,14 @@ public final class AccessWords {
             lines.add("has " + of(access.board()));
             warningAbout(access.board()).ifPresent(lines::add);
         }
-        access.mandates().forEach(mandate -> lines.add("may " + of(mandate)));
+        access.mandates().forEach(mandate -> lines.add(standingOf(mandate, access)));
         access.votes().forEach(vote -> lines.add(voter(access, vote.voter()) + " votes to " + of(vote.motion())));
         access.pending()
                 .ifPresent(pending -> lines.add("at " + Words.time(pending.dueMillis()) + " it will "
                         + of(access.pendingMotion().orElseThrow()) + ", unless the votes change"));
+        access.pendingMotion()
+                .ifPresent(motion -> lines.addAll(consequencesOf(new Forecast(
+                        Verdict.DONE, Forecast.When.AFTER_DELAY, access, access, access.carrying(motion)))));
         access.pause()
                 .ifPresent(pause -> lines.add("a guardian's key is in doubt. Once none is, it will "
                         + of(access.pausedMotion().orElseThrow()) + " within " + Math.ceilDiv(pause.leftMillis(), 1000)
@@ -41,6 +44,50 @@ public final class AccessWords {
             lines.add("locked: it can be paid, but its keys can only vote");
         }
         return lines;
+    }
+
+    /** What an action that is not yet signed would do, and when. */
+    public static List<String> linesOf(Forecast forecast) {
+        var lines = new ArrayList<String>();
+        String due = Words.time(forecast.dueMillis().orElse(0));
+        lines.add(
+                switch (forecast.when()) {
+                    case REFUSED ->
+                        "it would be refused, because " + forecast.verdict().reason();
+                    case AT_ONCE -> "it would take effect at once";
+                    case AFTER_DELAY -> "it would take effect at " + due + ", unless the votes change";
+                    case NEEDS_VOTES -> "it would take no effect until others vote for it";
+                });
+        lines.addAll(consequencesOf(forecast));
+        forecast.goesOn().ifPresent(motion -> lines.add("the account would still " + of(motion) + ", at " + due));
+        if (forecast.locked()) {
+            lines.add("the account would be locked meanwhile");
+        }
+        return lines;
+    }
+
+    private static List<String> consequencesOf(Forecast forecast) {
+        var lines = new ArrayList<String>();
+        String office = forecast.before().board().areOfficers() ? "an officer" : "a guardian";
+        forecast.removedKeys().forEach(key -> lines.add("then the key " + key + " is gone"));
+        forecast.removedTrustees()
+                .forEach(account -> lines.add("then " + AccountName.of(account) + " is no longer " + office));
+        forecast.heldMandates()
+                .forEach(mandate -> lines.add("then " + nameOf(mandate) + " is held until its owner confirms it"));
+        forecast.endedMandates().forEach(mandate -> lines.add("then " + nameOf(mandate) + " ends"));
+        return lines;
+    }
+
+    private static String standingOf(Mandate mandate, Access access) {
+        if (mandate.held()) {
+            return "HELD since a recovery, until 'commons mandate confirm': " + of(mandate);
+        }
+        boolean hasLeft = !access.board().areOfficers() && !access.keys().contains(mandate.key());
+        return "may " + of(mandate) + (hasLeft ? " (set up by a key that has since left)" : "");
+    }
+
+    private static String nameOf(Mandate mandate) {
+        return "\"" + Words.harmless(mandate.name()) + "\"";
     }
 
     private static Optional<String> warningAbout(Board board) {
@@ -77,23 +124,22 @@ public final class AccessWords {
     }
 
     private static String of(Mandate mandate) {
-        String name = "\"" + Words.harmless(mandate.name()) + "\"";
+        String name = nameOf(mandate);
         return switch (mandate) {
-            case Mandate.ForRun(PublicKey key, RunId run, long credits) ->
-                "pay %s in the run %s (%,d rows, fingerprint %s), by the key %s"
+            case Mandate.ForRun(PublicKey _, RunId run, long credits) ->
+                "pay %s in the run %s (%,d rows, fingerprint %s)"
                         .formatted(
                                 Words.credits(credits),
                                 name,
                                 run.rows(),
-                                run.root().toString().substring(0, 32),
-                                key);
+                                run.root().toString().substring(0, 32));
             case Mandate.Monthly monthly ->
                 "pay %s a month to %s as %s, from %s"
                         .formatted(
                                 Words.credits(monthly.amount()),
                                 AccountName.of(monthly.recipient()),
                                 name,
-                                YearMonth.of(1970, 1).plusMonths(Math.min(monthly.nextMonth(), LAST_MONTH)));
+                                Months.named(monthly.nextMonth()));
         };
     }
 

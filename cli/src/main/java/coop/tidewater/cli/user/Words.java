@@ -2,6 +2,7 @@ package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
@@ -71,6 +72,7 @@ public final class Words {
             case Operation.Transfer transfer ->
                 "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient())
                         + (transfer.reference().isEmpty() ? "" : " for \"" + harmless(transfer.reference()) + "\"");
+            case Operation.PayRequest request -> of(request.transfer()) + ", as requested";
             case Operation.PayBatch batch ->
                 "pays rows %d to %d of the run \"%s\""
                         .formatted(
@@ -87,11 +89,14 @@ public final class Words {
                 "votes, on " + AccountName.of(account) + ", to " + AccessWords.of(new Motion.KeepOnly(newKey.key()));
             case Operation.Collect collect ->
                 "has %s pay %s to %s, under the mandate \"%s\""
-                        .formatted(
-                                AccountName.of(collect.payer()),
-                                credits(collect.amount()),
-                                AccountName.of(collect.recipient()),
-                                harmless(collect.name()));
+                                .formatted(
+                                        AccountName.of(collect.payer()),
+                                        credits(collect.amount()),
+                                        AccountName.of(collect.recipient()),
+                                        harmless(collect.name()))
+                        + (collect.month().isPresent()
+                                ? ", for " + Months.named(collect.month().getAsLong())
+                                : "");
             case Operation.CreateSpace create ->
                 "creates the " + (create.open() ? "open" : "closed") + " space \"" + harmless(create.name()) + "\"";
             case Operation.Invite invite ->
@@ -214,7 +219,7 @@ public final class Words {
             return of(outcome);
         }
         long number = outcome.created().getAsLong();
-        return "done, as "
+        return of(outcome) + ", as "
                 + switch (action.operation()) {
                     case Operation.CreateSpace _ -> "space " + number;
                     case Operation.Publish _ -> "post " + number;

@@ -6,13 +6,16 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.state.Space;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
 
 /** {@code bloat}: a co-op's stewards enrol accounts, and those make the state grow in every way that there is. */
@@ -28,20 +31,22 @@ final class Bloat implements ActionSource {
     private final Hash network;
     private final int honestMembers;
     private final RandomGenerator random;
-    private final SigningKey recruitsKey;
-    private final Operation enrolment;
+    private final Map<PublicKey, SigningKey> applicants = new HashMap<>();
     private final List<OwnAccount> stewards;
     private final List<OwnAccount> recruits = new ArrayList<>();
     private final Map<Long, OwnAccount> byId = new HashMap<>();
     private final List<OwnSpace> spaces = new ArrayList<>();
+    /** A key opens one account, and making one is slow. So those that were turned away apply again. */
+    private final Queue<Operation> turnedAway = new ArrayDeque<>();
+
+    private Hash seed;
 
     Bloat(Cast cast, Hash network, List<OwnAccount> stewards, int node, RandomGenerator random) {
         this.network = network;
         this.stewards = stewards;
         this.random = random;
         honestMembers = cast.population().members();
-        recruitsKey = SigningKey.fromSeed(cast.secret("recruits", node));
-        enrolment = new Operation.Enrol(NewKey.forEnrolment(recruitsKey));
+        seed = Hash.of(cast.secret("recruits", node));
         stewards.forEach(steward -> byId.put(steward.id(), steward));
     }
 
@@ -49,7 +54,7 @@ final class Bloat implements ActionSource {
     public Action next() {
         int percent = random.nextInt(100);
         if (percent < 20 || recruits.isEmpty()) {
-            return anyOf(stewards).sign(enrolment);
+            return anyOf(stewards).sign(turnedAway.isEmpty() ? newEnrolment() : turnedAway.remove());
         }
         if (percent < 45 || spaces.isEmpty()) {
             return anyOf(recruits).sign(new Operation.CreateSpace(LONGEST_NAME, true));
@@ -75,9 +80,10 @@ final class Bloat implements ActionSource {
 
     @Override
     public void applied(Action action, Outcome outcome) {
-        outcome.created().ifPresent(created -> {
-            if (action.operation() instanceof Operation.Enrol) {
-                recruits.add(new OwnAccount(network, created, recruitsKey, 0));
+        outcome.created().stream().filter(_ -> outcome.succeeded()).forEach(created -> {
+            if (action.operation() instanceof Operation.Enrol(NewKey enrolled)) {
+                recruits.add(
+                        new OwnAccount(network, created, Objects.requireNonNull(applicants.get(enrolled.key())), 0));
                 byId.put(created, recruits.getLast());
             } else if (action.operation() instanceof Operation.CreateSpace) {
                 spaces.add(new OwnSpace(created, signerOf(action)));
@@ -88,6 +94,16 @@ final class Bloat implements ActionSource {
     @Override
     public void refused(Action action) {
         signerOf(action).refused(action);
+        if (action.operation() instanceof Operation.Enrol) {
+            turnedAway.add(action.operation());
+        }
+    }
+
+    private Operation newEnrolment() {
+        seed = Hash.of(seed.bytes());
+        SigningKey key = SigningKey.fromSeed(seed.bytes());
+        applicants.put(key.publicKey(), key);
+        return new Operation.Enrol(NewKey.forEnrolment(key));
     }
 
     private OwnAccount signerOf(Action action) {

@@ -157,6 +157,7 @@ public final class LineArchive {
                 .filter(leaf -> leaf.transaction() instanceof Action action
                         && (action.operation() instanceof Operation.Enrol
                                 || action.operation() instanceof Operation.AppointSteward))
+                .filter(leaf -> leaf.outcome().succeeded())
                 .flatMapToLong(leaf -> leaf.outcome().created().stream())
                 .findFirst()
                 .orElse(LineCatalogue.Gap.NO_ACCOUNT);

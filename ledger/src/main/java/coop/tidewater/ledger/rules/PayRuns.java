@@ -34,7 +34,9 @@ final class PayRuns {
         Optional<RunRecord.Place> place =
                 RunRecord.search(payer.number(), batch.run().name(), runs::get);
         Optional<RunRecord> known = place.flatMap(RunRecord.Place::run);
-        RunRecord run = known.orElseGet(() -> RunRecord.begun(payer.number(), batch.run()));
+        RunRecord run = known.or(
+                        () -> records.runCalled(payer.number(), batch.run().name()))
+                .orElseGet(() -> RunRecord.begun(payer.number(), batch.run()));
         Verdict verdict = check(payer, run, batch);
         if (verdict != Verdict.DONE) {
             return verdict;
@@ -55,11 +57,12 @@ final class PayRuns {
     }
 
     private Verdict check(ActingAccount payer, RunRecord run, Operation.PayBatch batch) {
+        if (run.id().isSameAs(batch.run()) && !run.unpaid().get(batch.index())) {
+            return Verdict.ALREADY_PAID;
+        }
+        // A row's receipt is found by the run's name, so all rows are paid under one spelling.
         if (!run.id().equals(batch.run())) {
             return Verdict.RUN_DIFFERS;
-        }
-        if (!run.unpaid().get(batch.index())) {
-            return Verdict.ALREADY_PAID;
         }
         // Accounts are numbered without gaps.
         if (accounts.get(batch.rows().stream()

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Erasures;
@@ -10,6 +11,7 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /** The state as the rules see it: plain arrays of records, with no trees, layers or disks. */
@@ -23,6 +25,12 @@ public interface Records {
     Array<NumberPage> numberPages();
 
     Array<RunRecord> runs();
+
+    /** The first account that this key opened, whatever keys that has now. */
+    OptionalLong accountOpenedWith(PublicKey key);
+
+    /** The payer's first run of this name, however that was spelt. */
+    Optional<RunRecord> runCalled(long payer, String name);
 
     Posts posts();
 

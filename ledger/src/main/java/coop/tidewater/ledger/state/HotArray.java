@@ -126,6 +126,11 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         return number < count ? Optional.of(touch(number).record) : Optional.empty();
     }
 
+    /** With those of the open block. */
+    long count() {
+        return count;
+    }
+
     private Touched touch(long number) {
         if (lastTouched == null || lastTouched.number != number) {
             Touched known = touched.get(number);

@@ -21,7 +21,11 @@ public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int
     public static final int USUAL_DELAY_SECONDS = (int) Duration.ofDays(3).toSeconds();
     public static final Board NONE = new Board(false, List.of(), 0, USUAL_DELAY_SECONDS);
 
-    /** One key of another account. No key that the account gets later is a trustee, and no steward is one by office. */
+    /**
+     * Another account, which votes with any of its keys. No steward is one by office.
+     *
+     * @param key the one that it was named with. It stands for the trustee in a motion to revoke, even once it has left that account
+     */
     public record Trustee(long account, PublicKey key) {
         static Trustee decode(Decoder in) {
             return new Trustee(in.varint(), PublicKey.decode(in));
@@ -53,6 +57,11 @@ public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int
 
     public static Board ofOfficers(List<Trustee> officers, int quorum) {
         return new Board(true, officers, quorum, 0);
+    }
+
+    /** Among the trustees, or -1. */
+    public int placeOf(long account) {
+        return trustees.stream().map(Trustee::account).toList().indexOf(account);
     }
 
     boolean has(PublicKey key) {

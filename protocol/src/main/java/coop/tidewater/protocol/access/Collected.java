@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -7,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The standing payments that an account has made in the last month in which it made any. It outlives their mandates, so that
+ * The standing payments that an account has made for the last month for which it made any. It outlives their mandates, so that
  * one which is set up again cannot pay that month again. It may take a payment for made that was not, but never the reverse.
  *
  * @param marks one for each name and recipient. A full list stands for all
@@ -17,29 +18,44 @@ public record Collected(long month, List<Integer> marks) {
     public static final int MAX_MARKS = Access.MAX_MANDATES;
 
     private static final int MARK_BITS = 24;
+    /** Set in the mark of a folded name. Version 1 marked names as they were spelt. */
+    private static final int FOLDED = 1 << MARK_BITS;
 
-    public boolean mayHave(Mandate.Monthly payment, long timeMillis) {
-        return month == Mandate.Monthly.monthOf(timeMillis)
-                && (marks.size() == MAX_MARKS || marks.contains(markOf(payment)));
+    /** @param payer whose mandates say what the marks of spelt names stand for. One that none explains may be any spelling */
+    public boolean mayHave(Mandate.Monthly payment, long paidMonth, Access payer) {
+        if (paidMonth != month) {
+            return paidMonth < month;
+        }
+        List<Integer> ofOthers = payer.monthlies()
+                .filter(other -> markOf(other) != markOf(payment))
+                .map(other -> markOf(other.name(), other.recipient()))
+                .toList();
+        return covers(payment) || marks.stream().anyMatch(mark -> mark < FOLDED && !ofOthers.contains(mark));
     }
 
-    public Collected with(Mandate.Monthly payment, long timeMillis) {
-        if (mayHave(payment, timeMillis)) {
+    public Collected with(Mandate.Monthly payment, long paidMonth) {
+        if (paidMonth < month || (paidMonth == month && covers(payment))) {
             return this;
         }
-        long now = Mandate.Monthly.monthOf(timeMillis);
-        Stream<Integer> earlier = now == month ? marks.stream() : Stream.empty();
+        Stream<Integer> earlier = paidMonth == month ? marks.stream() : Stream.empty();
         return new Collected(
-                now, Stream.concat(earlier, Stream.of(markOf(payment))).toList());
+                paidMonth, Stream.concat(earlier, Stream.of(markOf(payment))).toList());
+    }
+
+    private boolean covers(Mandate.Monthly payment) {
+        return marks.size() == MAX_MARKS || marks.contains(markOf(payment));
     }
 
     private static int markOf(Mandate.Monthly payment) {
-        Hash hash = Hash.of(new Encoder().text(payment.name()).varint(payment.recipient()));
-        return (int) (hash.first() >>> (Long.SIZE - MARK_BITS));
+        return FOLDED | markOf(PaymentName.fold(payment.name()), payment.recipient());
+    }
+
+    private static int markOf(String name, long recipient) {
+        return (int) (Hash.of(new Encoder().text(name).varint(recipient)).first() >>> (Long.SIZE - MARK_BITS));
     }
 
     public static Collected decode(Decoder in) {
-        return new Collected(in.varint(), in.list(MAX_MARKS, from -> from.varint((1 << MARK_BITS) - 1)));
+        return new Collected(in.varint(), in.list(MAX_MARKS, from -> from.varint(2 * FOLDED - 1)));
     }
 
     public void encode(Encoder out) {

@@ -2,26 +2,31 @@ package coop.tidewater.protocol.access;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.time.YearMonth;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 
 /**
- * Leave to make payments that are fixed beforehand, so that whoever sends them can change no payee and no amount. Each hangs on
- * one of the account's keys, and ends with it: nothing that a thief has granted outlives the stolen key.
+ * Leave to make payments that are fixed beforehand, so that whoever sends them can change no payee and no amount. It belongs to the
+ * account, and outlives the key that it names.
  */
 public sealed interface Mandate {
-    /** No two of an account's mandates share one. */
+    /** No two of an account's mandates share one, however it is spelt. */
     String name();
 
+    /** The member's key that granted it. In a treasury it means nothing. */
     PublicKey key();
+
+    /** Whether it pays nothing until the owner grants it again, because a thief may have granted it. */
+    boolean held();
+
+    /** Whether it allows just the same payments. */
+    boolean hasTermsOf(Mandate other);
 
     void encode(Encoder out);
 
@@ -29,7 +34,8 @@ public sealed interface Mandate {
         int kind = in.octet();
         return switch (kind) {
             case 1 -> new ForRun(PublicKey.decode(in), RunId.decode(in), in.varint());
-            case 2 -> new Monthly(PublicKey.decode(in), decodeName(in), in.varint(), in.varint(), in.varint());
+            case 2, 3 ->
+                new Monthly(PublicKey.decode(in), decodeName(in), in.varint(), in.varint(), in.varint(), kind == 3);
             default -> throw new MalformedException("there is no mandate of kind " + kind);
         };
     }
@@ -45,7 +51,7 @@ public sealed interface Mandate {
     }
 
     /**
-     * Lets the key send one run's batches. It ends when its credits are paid.
+     * Lets any of a treasury's keys send one run's batches. It ends when its credits are paid.
      *
      * @param credits what is left to pay. The root fixes that too, but an officer can read this without having the rows
      */
@@ -60,6 +66,21 @@ public sealed interface Mandate {
         }
 
         @Override
+        public boolean held() {
+            return false;
+        }
+
+        @Override
+        public boolean hasTermsOf(Mandate other) {
+            return other instanceof ForRun that && run.isSameAs(that.run) && credits == that.credits;
+        }
+
+        /** What is left of it once so many credits are paid. */
+        public Optional<Mandate> less(long paid) {
+            return paid < credits ? Optional.of(new ForRun(key, run, credits - paid)) : Optional.empty();
+        }
+
+        @Override
         public void encode(Encoder out) {
             key.encode(out.octet(1));
             run.encode(out);
@@ -68,38 +89,53 @@ public sealed interface Mandate {
     }
 
     /**
-     * A standing payment, which can be made once in each calendar month of UTC. A month that is missed is not made up.
+     * A standing payment, which can be made once in each calendar month. A month that is missed is not made up.
      *
-     * @param nextMonth the first month in which it can be made, as {@link #monthOf} counts
+     * @param nextMonth the first month in which it can be made, as {@link Months} counts
      */
-    record Monthly(PublicKey key, String name, long recipient, long amount, long nextMonth) implements Mandate {
-        private static final YearMonth FIRST = YearMonth.of(1970, 1);
-
+    record Monthly(PublicKey key, String name, long recipient, long amount, long nextMonth, boolean held)
+            implements Mandate {
         public Monthly {
             requireName(name);
             require(amount > 0, "a mandate is for at least one credit");
         }
 
-        /** January 1970 is month 0. */
-        public static long monthOf(long timeMillis) {
-            return number(YearMonth.from(Instant.ofEpochMilli(timeMillis).atOffset(ZoneOffset.UTC)));
+        public Monthly(PublicKey key, String name, long recipient, long amount, long nextMonth) {
+            this(key, name, recipient, amount, nextMonth, false);
         }
 
-        public static long number(YearMonth month) {
-            return FIRST.until(month, ChronoUnit.MONTHS);
+        public boolean isFor(String reference, long payee, long credits) {
+            return recipient == payee && amount == credits && !reference.isEmpty() && PaymentName.same(name, reference);
         }
 
-        public boolean isDueAt(long timeMillis) {
-            return nextMonth <= monthOf(timeMillis);
+        @Override
+        public boolean hasTermsOf(Mandate other) {
+            return other instanceof Monthly that
+                    && isFor(that.name, that.recipient, that.amount)
+                    && nextMonth == that.nextMonth
+                    && held == that.held;
         }
 
-        public Monthly paidAt(long timeMillis) {
-            return new Monthly(key, name, recipient, amount, monthOf(timeMillis) + 1);
+        public boolean isDueIn(long month) {
+            return nextMonth <= month;
+        }
+
+        public Monthly paidFor(long month) {
+            return new Monthly(key, name, recipient, amount, month + 1, held);
+        }
+
+        /** What the owner grants with that key, so that a held mandate goes on. */
+        public Monthly confirmedBy(PublicKey owners) {
+            return new Monthly(owners, name, recipient, amount, nextMonth);
+        }
+
+        Monthly onHold() {
+            return new Monthly(key, name, recipient, amount, nextMonth, true);
         }
 
         @Override
         public void encode(Encoder out) {
-            key.encode(out.octet(2));
+            key.encode(out.octet(held ? 3 : 2));
             out.text(name).varint(recipient).varint(amount).varint(nextMonth);
         }
     }

@@ -17,6 +17,11 @@ public sealed interface Motion {
         return motion instanceof Grant || motion instanceof Cancel;
     }
 
+    /** Whether it removes a device or a trustee. */
+    static boolean isOfKeys(Motion motion) {
+        return motion instanceof KeepOnly || motion instanceof Revoke;
+    }
+
     static Motion decode(Decoder in) {
         int kind = in.octet();
         return switch (kind) {
@@ -47,7 +52,7 @@ public sealed interface Motion {
         }
     }
 
-    /** This key, new or not, becomes the account's only one. */
+    /** This key, new or not, becomes the account's only one. A member's mandates from other keys are held. */
     record KeepOnly(PublicKey key) implements Motion {
         @Override
         public void encode(Encoder out) {
@@ -55,7 +60,7 @@ public sealed interface Motion {
         }
     }
 
-    /** Removes one of the account's keys, or a trustee. */
+    /** Removes one of the account's keys, or the trustee who was named with this key. */
     record Revoke(PublicKey key) implements Motion {
         @Override
         public void encode(Encoder out) {

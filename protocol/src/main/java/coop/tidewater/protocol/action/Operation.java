@@ -36,6 +36,14 @@ public sealed interface Operation {
         }
     }
 
+    /** A change to who may act for an account, or to what it has agreed to pay. */
+    sealed interface OfAccess extends Operation {
+        /** The account that is to change. */
+        default long ward(long signer) {
+            return signer;
+        }
+    }
+
     void encode(Encoder out);
 
     /** What it pays into an account, if it succeeds. */
@@ -75,6 +83,8 @@ public sealed interface Operation {
             case 31 -> new Vote(in.varint(), Motion.decode(in));
             case 32 -> new Recover(in.varint(), NewKey.decode(in));
             case 33 -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint());
+            case 35 -> new PayRequest(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES), in.varint());
+            case 36 -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint(), in.varint());
             case 50 -> new WithdrawApproval(in.varint());
             case 51 -> new Move(in.text(Seat.MAX_ADDRESS_BYTES));
             default -> throw new MalformedException("there is no operation of kind " + kind);
@@ -86,6 +96,10 @@ public sealed interface Operation {
         public static final int MAX_REFERENCE_BYTES = 64;
 
         public Transfer {
+            requireTerms(amount, reference);
+        }
+
+        private static void requireTerms(long amount, String reference) {
             require(amount > 0, "a transfer moves at least one credit");
             require(
                     reference.isEmpty() || reference.getBytes(UTF_8).length <= MAX_REFERENCE_BYTES,
@@ -107,6 +121,32 @@ public sealed interface Operation {
         }
     }
 
+    /**
+     * A transfer that the payer makes once for each recipient, amount and {@linkplain PaymentName reference}. So it is safe to sign again,
+     * on any device.
+     *
+     * @param madeSecond when the request was made, by the ledger's clock; 0 if it does not say
+     */
+    record PayRequest(long recipient, long amount, String reference, long madeSecond) implements Operation {
+        public PayRequest {
+            Transfer.requireTerms(amount, reference);
+        }
+
+        public Transfer transfer() {
+            return new Transfer(recipient, amount, reference);
+        }
+
+        @Override
+        public Optional<Credit> credit(long signer) {
+            return Optional.of(new Credit(signer, recipient, amount, reference));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(35).varint(recipient).varint(amount).text(reference).varint(madeSecond);
+        }
+    }
+
     /** A steward opens an account for a member of the steward's co-op. */
     record Enrol(NewKey newKey) implements Operation {
         @Override
@@ -116,7 +156,7 @@ public sealed interface Operation {
     }
 
     /** Replaces the key that signs. */
-    record RotateKey(NewKey newKey) implements Operation {
+    record RotateKey(NewKey newKey) implements OfAccess {
         @Override
         public void encode(Encoder out) {
             newKey.encode(out.octet(3));
@@ -124,7 +164,7 @@ public sealed interface Operation {
     }
 
     /** Lets another device act for the signer's account. */
-    record AddKey(NewKey newKey) implements Operation {
+    record AddKey(NewKey newKey) implements OfAccess {
         @Override
         public void encode(Encoder out) {
             newKey.encode(out.octet(30));
@@ -132,9 +172,14 @@ public sealed interface Operation {
     }
 
     /** One of an account's keys, or one of its guardians or officers, backs a motion. */
-    record Vote(long account, Motion motion) implements Operation {
+    record Vote(long account, Motion motion) implements OfAccess {
         public Vote {
             require(!(motion instanceof Motion.KeepOnly), "a vote for a key must prove possession of it");
+        }
+
+        @Override
+        public long ward(long signer) {
+            return account;
         }
 
         @Override
@@ -144,7 +189,16 @@ public sealed interface Operation {
     }
 
     /** A vote to {@linkplain Motion.KeepOnly keep only} this key. */
-    record Recover(long account, NewKey newKey) implements Operation {
+    record Recover(long account, NewKey newKey) implements OfAccess {
+        public Motion motion() {
+            return new Motion.KeepOnly(newKey.key());
+        }
+
+        @Override
+        public long ward(long signer) {
+            return account;
+        }
+
         @Override
         public void encode(Encoder out) {
             newKey.encode(out.octet(32).varint(account));
@@ -152,10 +206,20 @@ public sealed interface Operation {
     }
 
     /**
-     * The payer or the recipient makes this month's {@linkplain Mandate.Monthly standing payment}. It repeats the mandate's terms,
+     * The payer or the recipient makes one month's {@linkplain Mandate.Monthly standing payment}. It repeats the mandate's terms,
      * so that its receipt alone proves what was paid.
+     *
+     * @param month as {@link coop.tidewater.protocol.access.Months} counts. Without one, it is that of the block in UTC
      */
-    record Collect(long payer, String name, long recipient, long amount) implements Operation {
+    record Collect(long payer, String name, long recipient, long amount, OptionalLong month) implements Operation {
+        public Collect(long payer, String name, long recipient, long amount, long month) {
+            this(payer, name, recipient, amount, OptionalLong.of(month));
+        }
+
+        public Collect(long payer, String name, long recipient, long amount) {
+            this(payer, name, recipient, amount, OptionalLong.empty());
+        }
+
         public Collect {
             Mandate.requireName(name);
             require(amount > 0, "a payment moves at least one credit");
@@ -168,7 +232,12 @@ public sealed interface Operation {
 
         @Override
         public void encode(Encoder out) {
-            out.octet(33).varint(payer).text(name).varint(recipient).varint(amount);
+            out.octet(month.isPresent() ? 36 : 33)
+                    .varint(payer)
+                    .text(name)
+                    .varint(recipient)
+                    .varint(amount);
+            month.ifPresent(out::varint);
         }
     }
 

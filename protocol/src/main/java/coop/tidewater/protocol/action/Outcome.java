@@ -9,7 +9,7 @@ import java.util.OptionalLong;
 /**
  * What came of an action that took a position.
  *
- * @param created the number of the account, space, post or proposal that it created, if any
+ * @param created the number of the account, space, post or proposal that it created, if any. With <em>already enrolled</em>, the key's account
  */
 public record Outcome(Verdict verdict, OptionalLong created) {
     public static final Outcome DONE = new Outcome(Verdict.DONE, OptionalLong.empty());

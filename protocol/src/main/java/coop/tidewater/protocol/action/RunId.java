@@ -29,6 +29,11 @@ public record RunId(String name, int rows, Hash root) {
         require(rows >= 1 && rows <= MAX_ROWS, "a run has 1 to " + MAX_ROWS + " rows");
     }
 
+    /** Whether it has the same rows under the same name, however that is spelt. */
+    public boolean isSameAs(RunId other) {
+        return rows == other.rows && root.equals(other.root) && PaymentName.same(name, other.name);
+    }
+
     public int batches() {
         return Math.ceilDiv(rows, BATCH_ROWS);
     }

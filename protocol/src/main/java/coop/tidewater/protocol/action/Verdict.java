@@ -42,7 +42,7 @@ public enum Verdict {
     COOP_HAS_LEFT(30, "the steward's co-op has lost its seat"),
     OPERATOR_ACCOUNT(31, "the account of a seated operator cannot be frozen"),
     RUN_DIFFERS(32, "the signer has a run of that name with other rows"),
-    ALREADY_PAID(33, "that batch of the run is paid already"),
+    ALREADY_PAID(33, "that is paid already"),
     NOT_AN_ARCHIVE(34, "the account is not that of a listed archive"),
     BEYOND_THE_HISTORY(35, "there are not yet so many blocks, or full pages of posts"),
     COOP_HAS_AN_ARCHIVE(36, "another account of that co-op is a listed archive"),
@@ -57,11 +57,15 @@ public enum Verdict {
     OVER_BUDGET(53, "the account or its co-op has too little of its memory budget left"),
     NO_MANDATE(54, "no mandate allows that payment"),
     MANDATE_EXISTS(55, "the account has a mandate of that name already"),
-    NOT_DUE(56, "the standing payment is not due in this month"),
+    NOT_DUE(56, "the payment is not due in this month: it is paid already, or its time has not come or is over"),
     PAYER_LOCKED(57, "the payer's account is frozen or locked"),
     BANNED(58, "the member is banned from the space"),
     OUTRANKED(59, "only an admin may remove a moderator, and nobody an admin"),
-    TOO_MANY_PROPOSALS(60, "the operator has 16 proposals open; withdrawing its approval of one makes room");
+    TOO_MANY_PROPOSALS(60, "the operator has 16 proposals open; withdrawing its approval of one makes room"),
+    ALREADY_ENROLLED(61, "that key has opened an account already"),
+    PAYER_SHORT(62, "the payer has too few credits"),
+    MANDATE_HELD(63, "the payer's account was recovered, and the payer has not yet confirmed that mandate"),
+    REQUEST_TOO_OLD(64, "the account no longer remembers whether it has paid so old a request; see its statement");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

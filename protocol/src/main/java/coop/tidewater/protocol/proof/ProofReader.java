@@ -12,6 +12,7 @@ import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Function;
@@ -45,7 +46,21 @@ final class ProofReader {
         return next(proof.summary().numberPages(), number, NumberPage::decode).orElseThrow();
     }
 
-    Optional<RunRecord> run(long number) {
+    /** If the payer has spelt the name otherwise, the body says how, and a second search follows. */
+    Optional<RunRecord> run(long payer, String name) {
+        Optional<RunRecord> exact = RunRecord.find(payer, name, this::run);
+        if (exact.isPresent() || proof.body().length == 0) {
+            return exact;
+        }
+        Optional<RunRecord> namesake = RunRecord.find(
+                        payer, new String(proof.body(), StandardCharsets.UTF_8), this::run)
+                .filter(run -> run.isCalled(payer, name));
+        UnprovedException.check(namesake.isPresent(), "the body is no spelling of the run's name");
+        bodyRead = true;
+        return namesake;
+    }
+
+    private Optional<RunRecord> run(long number) {
         return next(proof.summary().runs(), number, RunRecord::decode);
     }
 

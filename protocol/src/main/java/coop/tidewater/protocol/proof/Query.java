@@ -179,11 +179,14 @@ public sealed interface Query<T> {
         }
     }
 
-    /** The proof holds every record that the search passes, so it also shows that a name was never paid. */
+    /**
+     * The proof holds every record that the search passes, so it also shows that nothing was paid under this very spelling. The run that
+     * it then finds under another, if any, has that one in its id.
+     */
     record OfRun(long payer, String name) implements Query<RunRecord> {
         @Override
         public Optional<RunRecord> open(StateProof proof, BlockHeader block) {
-            return read(proof, block, reader -> RunRecord.find(payer, name, reader::run));
+            return read(proof, block, reader -> reader.run(payer, name));
         }
 
         @Override

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A member, a treasury or an operator.
@@ -16,8 +17,6 @@ import java.util.Optional;
  * @param key its first key, and nearly always its only one. {@link #accessAt} says who may act for it
  * @param steward whether it may enrol members into its co-op
  * @param frozen whether its actions are stopped. It keeps its credits, and can still be paid
- * @param extended empty if it has one key and nothing else, so that such an account costs nothing more
- * @param wards the accounts on which it may still back a motion as a guardian, so that the loss of its key can stop that motion
  */
 public record Account(
         PublicKey key,
@@ -29,9 +28,7 @@ public record Account(
         Roles roles,
         Usage usage,
         LineChain lines,
-        Optional<Access> extended,
-        List<Long> wards,
-        Collected collected)
+        Extras extras)
         implements StateRecord {
     public static final int MAX_WARDS_OF_KEY = 32;
     /** A share for each key, and one for all that have left. */
@@ -42,37 +39,110 @@ public record Account(
     private static final int EXTENDED = 4;
     private static final int GUARDS = 8;
     private static final int HAS_PAID_MONTHLY = 16;
+    private static final int HAS_CHANGED_KEY = 32;
+    private static final int HAS_PAID_REQUESTS = 64;
+    private static final int ALL_FLAGS = 127;
+
+    /**
+     * The parts that an account may lack, and that then cost nothing. An ordinary transfer changes none.
+     *
+     * @param extended empty if it has one key and nothing else
+     * @param wards the accounts on which it may still back a motion as a guardian, so that the loss of its key can stop that motion
+     * @param openedWith the {@linkplain #markOf mark} of the key that opened it, once another has been its first
+     */
+    public record Extras(
+            Optional<Access> extended,
+            List<Long> wards,
+            Collected collected,
+            PaidRequests requests,
+            OptionalLong openedWith) {
+        static final Extras NONE =
+                new Extras(Optional.empty(), List.of(), Collected.NONE, PaidRequests.NONE, OptionalLong.empty());
+
+        private int flags() {
+            return (extended.isPresent() ? EXTENDED : 0)
+                    | (wards.isEmpty() ? 0 : GUARDS)
+                    | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY)
+                    | (openedWith.isPresent() ? HAS_CHANGED_KEY : 0)
+                    | (requests.entries().isEmpty() ? 0 : HAS_PAID_REQUESTS);
+        }
+
+        private static Extras decode(Decoder in, int flags, PublicKey key, OptionalLong openedWith) {
+            return flags < EXTENDED
+                    ? NONE
+                    : new Extras(
+                            (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty(),
+                            (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of(),
+                            (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE,
+                            (flags & HAS_PAID_REQUESTS) != 0 ? PaidRequests.decode(in) : PaidRequests.NONE,
+                            openedWith);
+        }
+
+        private void encode(Encoder out) {
+            if (extended.isPresent()) {
+                extended.get().encode(out);
+            }
+            if (!wards.isEmpty()) {
+                out.list(wards, (ward, into) -> into.varint(ward));
+            }
+            if (!collected.marks().isEmpty()) {
+                collected.encode(out);
+            }
+            if (!requests.entries().isEmpty()) {
+                requests.encode(out);
+            }
+        }
+    }
 
     public static Account member(PublicKey key, int coop, long balance) {
-        return new Account(
-                key,
-                coop,
-                false,
-                false,
-                balance,
-                UsedNumbers.none(),
-                Roles.NONE,
-                Usage.NONE,
-                LineChain.EMPTY,
-                Optional.empty(),
-                List.of(),
-                Collected.NONE);
+        return opened(key, coop, false, balance);
     }
 
     public static Account steward(PublicKey key, int coop, long balance) {
+        return opened(key, coop, true, balance);
+    }
+
+    private static Account opened(PublicKey key, int coop, boolean steward, long balance) {
         return new Account(
                 key,
                 coop,
-                true,
+                steward,
                 false,
                 balance,
                 UsedNumbers.none(),
                 Roles.NONE,
                 Usage.NONE,
                 LineChain.EMPTY,
-                Optional.empty(),
-                List.of(),
-                Collected.NONE);
+                Extras.NONE);
+    }
+
+    /** A key's first eight bytes, by which the account that it opened is found. */
+    public static long markOf(PublicKey key) {
+        return new Decoder(key.bytes()).fixed64();
+    }
+
+    /** The mark of the key that opened an encoded account, which never changes. It reads no more than it must. */
+    public static long openingMark(Decoder in) {
+        long ofFirstKey = in.fixed64();
+        in.skip(PublicKey.BYTES - Long.BYTES);
+        in.varint();
+        return decodeOpenedWith(in, in.varint(ALL_FLAGS)).orElse(ofFirstKey);
+    }
+
+    public Optional<Access> extended() {
+        return extras.extended;
+    }
+
+    public List<Long> wards() {
+        return extras.wards;
+    }
+
+    public Collected collected() {
+        return extras.collected;
+    }
+
+    public PaidRequests requests() {
+        return extras.requests;
     }
 
     public Optional<Role> roleIn(long space) {
@@ -88,74 +158,66 @@ public record Account(
     }
 
     public Access accessAt(long timeMillis) {
-        return extended.isEmpty() ? Access.of(key) : extended.get().at(timeMillis);
+        return extended().isEmpty() ? Access.of(key) : extended().get().at(timeMillis);
     }
 
     public Account withAccess(Access access) {
         Optional<Access> kept = access.isPlain() ? Optional.empty() : Optional.of(access);
-        return new Account(
-                access.keys().getFirst(),
-                coop,
-                steward,
-                frozen,
-                balance,
-                used,
-                roles,
-                usage,
-                lines,
-                kept,
-                wards,
-                collected);
+        PublicKey first = access.keys().getFirst();
+        OptionalLong openedWith =
+                first.equals(key) ? extras.openedWith : OptionalLong.of(extras.openedWith.orElse(markOf(key)));
+        return with(first, new Extras(kept, wards(), collected(), requests(), openedWith));
     }
 
     public Account withWards(List<Long> newWards) {
-        return new Account(
-                key, coop, steward, frozen, balance, used, roles, usage, lines, extended, newWards, collected);
+        return with(key, new Extras(extended(), newWards, collected(), requests(), extras.openedWith));
     }
 
     public Account withCollected(Collected newCollected) {
-        return new Account(
-                key, coop, steward, frozen, balance, used, roles, usage, lines, extended, wards, newCollected);
+        return with(key, new Extras(extended(), wards(), newCollected, requests(), extras.openedWith));
+    }
+
+    public Account withRequests(PaidRequests newRequests) {
+        return with(key, new Extras(extended(), wards(), collected(), newRequests, extras.openedWith));
+    }
+
+    private Account with(PublicKey first, Extras newExtras) {
+        return new Account(first, coop, steward, frozen, balance, used, roles, usage, lines, newExtras);
     }
 
     public Account withBalance(long newBalance) {
-        return new Account(
-                key, coop, steward, frozen, newBalance, used, roles, usage, lines, extended, wards, collected);
+        return new Account(key, coop, steward, frozen, newBalance, used, roles, usage, lines, extras);
     }
 
     public Account withRoles(Roles newRoles) {
-        return new Account(
-                key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended, wards, collected);
+        return new Account(key, coop, steward, frozen, balance, used, newRoles, usage, lines, extras);
     }
 
     public Account withUsed(UsedNumbers newUsed) {
-        return new Account(
-                key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extended, wards, collected);
+        return new Account(key, coop, steward, frozen, balance, newUsed, roles, usage, lines, extras);
     }
 
     public Account withUsage(Usage newUsage) {
-        return new Account(
-                key, coop, steward, frozen, balance, used, roles, newUsage, lines, extended, wards, collected);
+        return new Account(key, coop, steward, frozen, balance, used, roles, newUsage, lines, extras);
     }
 
     public Account withLines(LineChain newLines) {
-        return new Account(
-                key, coop, steward, frozen, balance, used, roles, usage, newLines, extended, wards, collected);
+        return new Account(key, coop, steward, frozen, balance, used, roles, usage, newLines, extras);
     }
 
     public Account dismissed() {
-        return new Account(key, coop, false, frozen, balance, used, roles, usage, lines, extended, wards, collected);
+        return new Account(key, coop, false, frozen, balance, used, roles, usage, lines, extras);
     }
 
     public Account withFrozen(boolean isFrozen) {
-        return new Account(
-                key, coop, steward, isFrozen, balance, used, roles, usage, lines, extended, wards, collected);
+        return new Account(key, coop, steward, isFrozen, balance, used, roles, usage, lines, extras);
     }
 
     public static Account decode(Decoder in) {
         PublicKey key = PublicKey.decode(in);
         int coop = in.varint(Integer.MAX_VALUE);
-        int flags = in.varint(STEWARD | FROZEN | EXTENDED | GUARDS | HAS_PAID_MONTHLY);
+        int flags = in.varint(ALL_FLAGS);
+        OptionalLong openedWith = decodeOpenedWith(in, flags);
         return new Account(
                 key,
                 coop,
@@ -166,31 +228,24 @@ public record Account(
                 Roles.decode(in),
                 Usage.decode(in),
                 LineChain.decode(in),
-                (flags & EXTENDED) != 0 ? Optional.of(Access.decode(key, in)) : Optional.empty(),
-                (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of(),
-                (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE);
+                Extras.decode(in, flags, key, openedWith));
+    }
+
+    private static OptionalLong decodeOpenedWith(Decoder in, int flags) {
+        return (flags & HAS_CHANGED_KEY) != 0 ? OptionalLong.of(in.fixed64()) : OptionalLong.empty();
     }
 
     @Override
     public void encode(Encoder out) {
         key.encode(out);
-        int flags = (steward ? STEWARD : 0)
-                | (frozen ? FROZEN : 0)
-                | (extended.isPresent() ? EXTENDED : 0)
-                | (wards.isEmpty() ? 0 : GUARDS)
-                | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY);
-        used.encode(out.varint(coop).octet(flags).varint(balance));
+        out.varint(coop).octet((steward ? STEWARD : 0) | (frozen ? FROZEN : 0) | extras.flags());
+        if (extras.openedWith.isPresent()) {
+            out.fixed64(extras.openedWith.getAsLong());
+        }
+        used.encode(out.varint(balance));
         roles.encode(out);
         usage.encode(out);
         lines.encode(out);
-        if (extended.isPresent()) {
-            extended.get().encode(out);
-        }
-        if (!wards.isEmpty()) {
-            out.list(wards, (ward, into) -> into.varint(ward));
-        }
-        if (!collected.marks().isEmpty()) {
-            collected.encode(out);
-        }
+        extras.encode(out);
     }
 }

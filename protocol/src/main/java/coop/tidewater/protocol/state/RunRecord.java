@@ -2,6 +2,7 @@ package coop.tidewater.protocol.state;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
@@ -57,6 +58,19 @@ public record RunRecord(long payer, RunId id, BitSet unpaid, long left, long rig
 
     public static Optional<RunRecord> find(long payer, String name, LongFunction<Optional<RunRecord>> records) {
         return search(payer, name, records).flatMap(Place::run);
+    }
+
+    /** The same for every spelling of a name. */
+    public static long markOf(long payer, String name) {
+        return Hash.of(new Encoder().varint(payer).text(PaymentName.fold(name))).first();
+    }
+
+    public long mark() {
+        return markOf(payer, id.name());
+    }
+
+    public boolean isCalled(long byPayer, String name) {
+        return payer == byPayer && PaymentName.same(id.name(), name);
     }
 
     public RunRecord withChild(boolean isRight, long child) {

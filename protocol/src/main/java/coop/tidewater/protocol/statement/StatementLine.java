@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
 /**
  * What one position means for one account: an action that it signed, credits that came or went, or both.
  *
- * @param number of the action, or {@link #NOT_SIGNED} if it is not this account's, and then the verdict is <em>done</em>
+ * @param number of the action, or {@link #NOT_SIGNED} if it is not this account's, and then the verdict is <em>done</em> or <em>payer short</em>
  * @param counterparty who paid or was to be paid; for issued credits, the operator who enacted them
  */
 public record StatementLine(
@@ -30,6 +30,8 @@ public record StatementLine(
     public static final long NOT_SIGNED = -1;
 
     private static final Flow[] FLOWS = Flow.values();
+    /** In place of the flow, for a payment that another could not collect from this account. */
+    private static final int BOUNCED = 5;
 
     /** Encoded by its place in this list. */
     public enum Flow {
@@ -57,6 +59,8 @@ public record StatementLine(
             if (credit.recipient() != signer && credit.recipient() != credit.payer()) {
                 party.accept(credit.recipient());
             }
+        } else if (moved.isPresent() && leaf.outcome().verdict() == Verdict.PAYER_SHORT) {
+            party.accept(moved.get().payer());
         }
     }
 
@@ -97,8 +101,10 @@ public record StatementLine(
         require(position > previousPosition, "an account's lines do not ascend");
         long timeMillis = in.varint();
         long number = in.varint() - 1;
-        Verdict verdict = number == NOT_SIGNED ? Verdict.DONE : Verdict.decode(in);
-        Flow flow = in.choice(FLOWS);
+        Verdict written = number == NOT_SIGNED ? Verdict.DONE : Verdict.decode(in);
+        int code = in.varint(number == NOT_SIGNED ? BOUNCED : FLOWS.length - 1);
+        Verdict verdict = code == BOUNCED ? Verdict.PAYER_SHORT : written;
+        Flow flow = code == BOUNCED ? Flow.UNMOVED : FLOWS[code];
         return flow == Flow.NONE
                 ? new StatementLine(position, timeMillis, number, verdict, flow, 0, 0, "")
                 : new StatementLine(
@@ -117,7 +123,11 @@ public record StatementLine(
         if (number != NOT_SIGNED) {
             verdict.encode(out);
         }
-        out.choice(flow);
+        if (number == NOT_SIGNED && verdict == Verdict.PAYER_SHORT) {
+            out.octet(BOUNCED);
+        } else {
+            out.choice(flow);
+        }
         if (flow != Flow.NONE) {
             out.varint(counterparty).varint(amount).text(reference);
         }

@@ -1,26 +1,22 @@
-package coop.tidewater.ledger.rules;
+package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.access.Board;
-import coop.tidewater.protocol.access.Motion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** Counts the votes on one account's access (docs/ACCESS.md). It knows nothing of other records. */
 final class Ballot {
-    private final Set<Integer> former;
+    /** As if every key that is still held gave its support. */
+    static final Ballot WITHOUT_DOUBT = new Ballot(_ -> true);
+
     private final Predicate<Access.Vote> counts;
 
     /**
-     * @param former the voters who were named as trustees with a key that their account no longer has
      * @param counts false if the vote's key is about to be removed. It may be a thief's, so the vote helps no motion to lead. It
      *     still locks and opposes, since it may as well be the thief who wants it removed
      */
-    Ballot(Set<Integer> former, Predicate<Access.Vote> counts) {
-        this.former = former;
+    Ballot(Predicate<Access.Vote> counts) {
         this.counts = counts;
     }
 
@@ -50,19 +46,6 @@ final class Ballot {
         return voted.withDelay(count(access, voted, timeMillis), pause);
     }
 
-    /**
-     * Former trustees can always withdraw. While too few of the others are left to decide anything, they may also help to appoint a
-     * board. Guardians only second the owner in that, or whoever can recover their accounts could take this one.
-     */
-    static boolean isOpenToFormerTrustees(Access access, Motion motion, Set<Integer> former) {
-        Board board = access.board();
-        boolean isStranded = board.trustees().size() - former.size() < board.quorum();
-        return motion instanceof Motion.Withdraw
-                || (isStranded
-                        && motion instanceof Motion.Appoint
-                        && (board.areOfficers() || isOwners(access, motion)));
-    }
-
     /** Stopping a payment harms nobody. And an owner need not wait to set one up, to give up a key, or when nobody could object. */
     private static boolean needsNobodyElse(Access access, int voter, Motion motion) {
         if (motion instanceof Motion.Cancel) {
@@ -73,11 +56,7 @@ final class Ballot {
         }
         boolean resigns = motion.equals(new Motion.Revoke(access.keys().get(voter)))
                 && access.votes().isEmpty();
-        return isAlone(access) || resigns || motion instanceof Motion.Grant;
-    }
-
-    static boolean isAlone(Access access) {
-        return access.keys().size() == 1 && access.board().trustees().isEmpty();
+        return access.isAlone() || resigns || motion instanceof Motion.Grant;
     }
 
     private Access countOfficers(Access access, Motion motion) {
@@ -109,7 +88,7 @@ final class Ballot {
         List<Motion> motions = voted.votes().stream().map(Access.Vote::motion).toList();
         return before.pausedMotion()
                 .filter(motions::contains)
-                .filter(motion -> new Ballot(former, _ -> true).leads(voted, motion))
+                .filter(motion -> WITHOUT_DOUBT.leads(voted, motion))
                 .map(motion -> new Access.Pause(
                         motions.indexOf(motion), before.pause().orElseThrow().leftMillis()));
     }
@@ -128,10 +107,7 @@ final class Ballot {
             return isOwners(access, motion) || support >= board.quorum();
         }
         boolean ownerVotes = access.votes().stream().anyMatch(vote -> !access.isTrustee(vote.voter()));
-        long absentGuardians = former.stream()
-                .filter(voter -> access.motionsOf(voter).isEmpty())
-                .count();
-        long voters = board.trustees().size() - absentGuardians + (ownerVotes ? 1 : 0);
+        int voters = board.trustees().size() + (ownerVotes ? 1 : 0);
         return support > opposition && support >= board.quorum() && 2 * support > voters;
     }
 

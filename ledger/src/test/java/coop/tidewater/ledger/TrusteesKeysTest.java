@@ -24,8 +24,8 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** ACCESS.md: "A guardian who changes their own key is no longer one". */
-class FormerTrusteesTest {
+/** ACCESS.md: "When a trustee changes keys". */
+class TrusteesKeysTest {
     private static final long WARD = 4;
     private static final Duration DELAY = Duration.ofDays(3);
     private static final SigningKey NEW_PHONE = Town.key("new phone");
@@ -53,9 +53,8 @@ class FormerTrusteesTest {
                 .containsExactly(5L, 6L, 7L);
     }
 
-    /** Two guardians are left, so "the owner and one of them decide". */
     @Test
-    void aFormerGuardianDoesNotKeepTheOthersFromRevokingASpitefulOne() {
+    void aGuardiansNewPhoneDoesNotKeepTheOthersFromRevokingASpitefulOne() {
         appoint(Board.ofGuardians(trustees(5, 6, 7), 2, DELAY));
         changeKey(5);
         perform(7, new Operation.Vote(WARD, Motion.HALT));
@@ -108,16 +107,15 @@ class FormerTrusteesTest {
     }
 
     @Test
-    void aFormerOfficerVotesOnlyForABoardAndOnlyWhileNeeded() {
+    void anOfficerWhoHasChangedKeysStillHasOnlyOneVote() {
         appoint(Board.ofOfficers(trustees(5, 6, 7), 2));
         changeKey(5);
         var dissolve = new Operation.Vote(WARD, new Motion.Appoint(Board.NONE));
-        assertThat(perform(5, NEW_PHONE, dissolve)).contains(Verdict.NO_VOTE);
+        perform(5, NEW_PHONE, new Operation.AddKey(NewKey.forRotation(STOLEN, 5)));
 
-        perform(6, new Operation.RotateKey(NewKey.forRotation(Town.key("another"), 6)));
-        assertThat(perform(5, NEW_PHONE, new Operation.Vote(WARD, Motion.HALT))).contains(Verdict.NO_VOTE);
+        assertThat(perform(5, dissolve)).as("the key that was named").isEmpty();
         assertThat(perform(5, NEW_PHONE, dissolve)).contains(Verdict.DONE);
-        assertThat(perform(5, NEW_PHONE, dissolve)).contains(Verdict.DONE);
+        assertThat(perform(5, STOLEN, dissolve)).contains(Verdict.DONE);
         assertThat(account().accessAt(town.nowMillis()).board().areOfficers())
                 .as("after one officer's votes")
                 .isTrue();
@@ -222,12 +220,11 @@ class FormerTrusteesTest {
     }
 
     @Test
-    void aFormerGuardianSecondsTheOwnerAgainstTheOnlyOtherOne() {
+    void aGuardianWithANewPhoneSecondsTheOwnerAgainstTheOnlyOtherOne() {
         appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY));
         changeKey(5);
         perform(6, new Operation.Vote(WARD, Motion.HALT));
         var others = new Operation.Vote(WARD, new Motion.Appoint(Board.ofGuardians(trustees(7, 8), 2, DELAY)));
-        assertThat(perform(5, NEW_PHONE, others)).as("before the owner").contains(Verdict.NO_VOTE);
 
         perform(WARD, others);
         perform(5, NEW_PHONE, others);

@@ -1,0 +1,83 @@
+/** What the votes on an account add up to (ACCESS.md). The ledger decides; this is for forecasts. */
+import {
+  type Access,
+  carrying,
+  empowers,
+  hasKey,
+  isAlone,
+  isSameMotion,
+  keeps,
+  type Motion,
+  type Vote,
+} from "./access.ts";
+import { equal } from "./wire.ts";
+
+/** The other accounts, at one block time. */
+export interface Electorate {
+  readonly time: bigint;
+  accessOf(account: bigint): Access | undefined;
+}
+
+/** The access after this vote, which has been found to be in order. */
+export function cast(electorate: Electorate, before: Access, vote: Vote): Access {
+  const { motion } = vote;
+  if (needsNobodyElse(before, vote)) return carrying(before, motion);
+  const standing = before.votes.filter(whoseKey(electorate, before, hasKey));
+  const replacesAll = !before.board.areOfficers || motion.kind === "withdraw";
+  const votes = standing.filter((old) => old.voter !== vote.voter || !(replacesAll || isFor(motion)(old)));
+  if (motion.kind !== "withdraw") votes.push(vote);
+  const voted: Access = { ...before, votes, pending: undefined, pause: undefined };
+  const counts = whoseKey(electorate, before, keeps);
+  if (before.board.areOfficers) {
+    const isCarried = motion.kind !== "halt" && support(voted, motion, counts) >= before.board.quorum;
+    return isCarried ? carrying({ ...voted, votes: votes.filter((each) => !isFor(motion)(each)) }, motion) : voted;
+  }
+  const leader = votes.find((each) => each.motion.kind !== "halt" && leads(voted, each.motion, counts))?.motion;
+  if (!leader) return voted;
+  const { pending, pause, board } = before;
+  const whole = pending && isFor(leader)(pending) ? pending.due : electorate.time + 1000n * board.delaySeconds;
+  const resumes =
+    pause &&
+    isFor(leader)(pause) &&
+    standing.length === before.votes.length &&
+    votes.filter(isFor(leader)).every(whoseKey(electorate, before, empowers));
+  const resumed = resumes ? electorate.time + pause.left : whole;
+  return { ...voted, pending: { motion: leader, due: resumed < whole ? resumed : whole } };
+}
+
+export const isFor = (motion: Motion) => (vote: { readonly motion: Motion }) => isSameMotion(vote.motion, motion);
+
+/** None for one of the account's own keys. */
+export const trusteeOf = ({ keys, board }: Access, { voter }: Pick<Vote, "voter">) =>
+  board.trustees[Number(voter) - keys.length];
+
+/** Passes the account's own votes, and those of trustees whose keys stand so in their own accounts. */
+const whoseKey = (electorate: Electorate, ward: Access, stands: typeof keeps) => (vote: Vote) => {
+  const trustee = trusteeOf(ward, vote);
+  const own = trustee && electorate.accessOf(trustee.account);
+  return !trustee || (own !== undefined && stands(own, vote.laterKey ?? trustee.key));
+};
+
+function needsNobodyElse(access: Access, { voter, motion }: Vote): boolean {
+  if (motion.kind === "cancel") return true;
+  const ownKey = access.keys[Number(voter)];
+  if (!ownKey || motion.kind === "halt" || motion.kind === "withdraw") return false;
+  const resigns = motion.kind === "revoke" && equal(motion.key, ownKey) && access.votes.length === 0;
+  return isAlone(access) || resigns || motion.kind === "grant";
+}
+
+function leads(access: Access, motion: Motion, counts: (vote: Vote) => boolean): boolean {
+  const backing = support(access, motion, counts);
+  const hasQuorum = backing >= access.board.quorum;
+  const rivals = access.votes.filter((vote) => !isFor(motion)(vote));
+  const ownerVotes = access.votes.some((vote) => !trusteeOf(access, vote));
+  if (rivals.length === 0) return ownerVotes || hasQuorum;
+  const isMajority = 2 * backing > access.board.trustees.length + Number(ownerVotes);
+  return hasQuorum && isMajority && rivals.every((rival) => support(access, rival.motion, () => true) < backing);
+}
+
+/** The account's own keys count as one between them. */
+function support(access: Access, motion: Motion, counts: (vote: Vote) => boolean): number {
+  const backers = access.votes.filter(isFor(motion)).filter(counts);
+  return new Set(backers.map((vote) => trusteeOf(access, vote)?.account)).size;
+}

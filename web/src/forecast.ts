@@ -1,0 +1,111 @@
+/** What a change of access will do, and when, if nobody else acts first. It knows nothing of quotas, nor of who is an operator. */
+import {
+  type Access,
+  accessOf,
+  carrying,
+  hasKey,
+  isLocked,
+  type Mandate,
+  type Motion,
+  mandateCalled,
+  nameOf,
+} from "./access.ts";
+import type { Operation, Verdict } from "./actions.ts";
+import { isFor } from "./ballot.ts";
+import type { Client } from "./client.ts";
+import type { Trying } from "./failover.ts";
+import { queries } from "./queries.ts";
+import type { Account } from "./state.ts";
+import { asMoved, changeKeys, type Party, vote } from "./voter.ts";
+
+export type AccessChange = Extract<Operation, { kind: "vote" | "recover" | "addKey" | "rotateKey" }>;
+
+export interface Forecast {
+  /** `no vote` also if the action would take no position, since its key or its account is held back. */
+  readonly verdict: Verdict;
+  /** `needs votes`: not until others vote for it, or stop voting against it. */
+  readonly when: "refused" | "at once" | "after delay" | "needs votes";
+  /** The block time at which the delay ends. */
+  readonly due: bigint | undefined;
+  /** Whether the account is locked just after the action. */
+  readonly locked: boolean;
+  /** Another motion, which leads in spite of this action. */
+  readonly goesOn: Access["pending"];
+  /** This and the rest say what follows once the change takes effect. */
+  readonly removedKeys: readonly Uint8Array[];
+  /** All of them, if too few would be left to decide. */
+  readonly removedTrustees: readonly bigint[];
+  /** They will pay nothing until the owner confirms them. */
+  readonly heldMandates: readonly Mandate[];
+  readonly endedMandates: readonly Mandate[];
+}
+
+/** Reads the accounts that have a part in the change, and counts as the ledger will. */
+export async function forecast(
+  client: Client,
+  signer: bigint,
+  key: Uint8Array,
+  change: AccessChange,
+  trying: Trying = {},
+): Promise<Forecast> {
+  const ward = wardOf(signer, change);
+  const [first] = await client.readNewest([queries.account(ward)], trying);
+  const boards = [
+    first?.value && accessOf(first.value, first.time).board,
+    change.kind === "vote" && change.motion.kind === "appoint" ? change.motion.board : undefined,
+  ];
+  const trustees = boards.flatMap((board) => board?.trustees.map(({ account }) => account) ?? []);
+  const others = [...new Set([signer, ...trustees])].filter((number) => number !== ward);
+  const readings = others.length > 0 ? await client.readNewest(others.map(queries.account), trying) : [];
+  const accounts = (number: bigint) => (number === ward ? first : readings[others.indexOf(number)])?.value;
+  return forecastFrom(accounts, first?.time ?? 0n, signer, key, change);
+}
+
+/** The same, for accounts that are at hand. */
+export function forecastFrom(
+  accounts: (number: bigint) => Account | undefined,
+  time: bigint,
+  signer: bigint,
+  key: Uint8Array,
+  change: AccessChange,
+): Forecast {
+  const party = (number: bigint): Party | undefined => {
+    const account = accounts(number);
+    return account && { number, account, access: accessOf(account, time) };
+  };
+  const [own, ward] = [party(signer), party(wardOf(signer, change))];
+  if (!ward) return describe(accessOf({ key }, time), "no such account");
+  if (!own) return describe(ward.access, "no vote");
+  if (change.kind === "addKey" || change.kind === "rotateKey") {
+    return describe(ward.access, changeKeys({ ...own, key }, change.newKey.key, change.kind === "rotateKey"));
+  }
+  const motion = asMoved(
+    ward.access,
+    change.kind === "vote" ? change.motion : { kind: "keepOnly", key: change.newKey.key },
+  );
+  const next = vote({ time, accessOf: (number) => party(number)?.access }, { ...own, key }, ward, motion);
+  const waits = typeof next !== "string" && motion.kind !== "halt" && next.votes.some(isFor(motion));
+  return describe(ward.access, next, waits ? motion : undefined);
+}
+
+const wardOf = (signer: bigint, change: AccessChange) => ("account" in change ? change.account : signer);
+
+function describe(before: Access, result: Access | Verdict, waiting?: Motion): Forecast {
+  const [verdict, next] = typeof result === "string" ? [result, before] : (["done", result] as const);
+  const finished = waiting ? carrying(next, waiting) : next;
+  const leads = waiting && next.pending && isFor(waiting)(next.pending);
+  const trusteesOf = ({ board }: Access) => board.trustees.map(({ account }) => account);
+  return {
+    verdict,
+    when: verdict !== "done" ? "refused" : leads ? "after delay" : waiting ? "needs votes" : "at once",
+    due: leads ? next.pending?.due : undefined,
+    locked: isLocked(next),
+    goesOn: leads ? undefined : next.pending,
+    removedKeys: before.keys.filter((each) => !hasKey(finished, each)),
+    removedTrustees: trusteesOf(before).filter((each) => !trusteesOf(finished).includes(each)),
+    heldMandates: finished.mandates.filter(
+      (each) => each.kind === "monthly" && each.held && !before.mandates.includes(each),
+    ),
+    endedMandates: before.mandates.filter((each) => !mandateCalled(finished, nameOf(each))),
+  };
+}

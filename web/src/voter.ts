@@ -1,0 +1,171 @@
+/** Whether the ledger would take a key's vote or change of keys, and with what result (ACCESS.md). */
+import {
+  type Access,
+  Board,
+  carrying,
+  empowers,
+  hasKey,
+  isAlone,
+  isLocked,
+  isSameRun,
+  keeps,
+  locks,
+  type Mandate,
+  type Monthly,
+  type Motion,
+  mandateCalled,
+  nameOf,
+  openMonths,
+} from "./access.ts";
+import type { Verdict } from "./actions.ts";
+import { cast, type Electorate, isFor, trusteeOf } from "./ballot.ts";
+import { foldName, isSameName } from "./payment-name.ts";
+import { markOf } from "./requests.ts";
+import type { Account } from "./state.ts";
+import { equal, text, varint } from "./wire.ts";
+
+const MAX_KEYS = 8;
+const MAX_MANDATES = 16;
+const MAX_VOTES_OF_OFFICER = 4;
+const FOLDED = 1n << 24n;
+
+export interface Party {
+  readonly number: bigint;
+  readonly account: Account;
+  readonly access: Access;
+}
+
+export interface Voter extends Party {
+  readonly key: Uint8Array;
+}
+
+/** @param isRotation whether the new key replaces the one that signs */
+export function changeKeys({ account, access, key }: Voter, added: Uint8Array, isRotation: boolean): Access | Verdict {
+  if (account.frozen || !empowers(access, key) || access.board.areOfficers) return "no vote";
+  if (access.votes.length > 0) return "vote open";
+  const keys = isRotation ? access.keys.map((each) => (equal(each, key) ? added : each)) : [...access.keys, added];
+  const fits = keys.length <= MAX_KEYS && keys.filter((each) => equal(each, added)).length === 1;
+  return fits ? { ...access, keys } : "unfit change";
+}
+
+export function vote(electorate: Electorate, signer: Voter, ward: Party, motion: Motion): Access | Verdict {
+  const place =
+    signer.number === ward.number ? placeAsOwner(signer, motion) : placeAsTrustee(signer, ward.access, motion);
+  const maySpend = !signer.account.frozen && empowers(signer.access, signer.key);
+  if (place < 0 || (isOfMandate(motion) && !maySpend)) return "no vote";
+  const verdict = comesLate(ward.access, motion) ? "unfit change" : check(electorate, signer, ward, motion);
+  if (verdict !== "done") return verdict;
+  const voter = BigInt(place);
+  const named = trusteeOf(ward.access, { voter })?.key ?? signer.key;
+  const voted = cast(electorate, ward.access, {
+    voter,
+    motion,
+    laterKey: equal(named, signer.key) ? undefined : signer.key,
+  });
+  const backed = voted.votes.filter((each) => each.voter === voter && each.motion.kind !== "halt");
+  const isOfKeys = backed.some((each) => each.motion.kind === "keepOnly" || each.motion.kind === "revoke");
+  return backed.length > MAX_VOTES_OF_OFFICER + Number(isOfKeys) ? "unfit change" : voted;
+}
+
+/** Officers who approve the same payments agree, however each spells them. The first one's motion stands for all. */
+export const asMoved = ({ votes }: Access, asked: Motion): Motion =>
+  votes.find(
+    ({ motion }) => motion.kind === "grant" && asked.kind === "grant" && haveSameTerms(motion.mandate, asked.mandate),
+  )?.motion ?? asked;
+
+function haveSameTerms(one: Mandate, other: Mandate): boolean {
+  if (one.kind === "forRun")
+    return other.kind === "forRun" && isSameRun(one.run, other.run) && one.credits === other.credits;
+  return (
+    other.kind === "monthly" &&
+    isSameName(one.name, other.name) &&
+    !one.held === !other.held &&
+    (["recipient", "amount", "nextMonth"] as const).every((term) => one[term] === other[term])
+  );
+}
+
+const isOfMandate = ({ kind }: Motion) => kind === "grant" || kind === "cancel";
+
+function placeAsOwner({ account, access, key }: Voter, motion: Motion): number {
+  const place = access.keys.findIndex((each) => equal(each, key));
+  const isFirstObjection =
+    motion.kind === "halt" && !isAlone(access) && access.votes.every(({ voter }) => Number(voter) !== place);
+  return access.board.areOfficers || (account.frozen && !isFirstObjection) ? -1 : place;
+}
+
+function placeAsTrustee({ number, access: own, key }: Voter, ward: Access, motion: Motion): number {
+  const { trustees, areOfficers } = ward.board;
+  const named = trustees.find(({ account }) => account === number);
+  if (!named || !keeps(own, key) || (!areOfficers && isOfMandate(motion))) return -1;
+  const isSenior = equal([named.key, ...own.keys].find((each) => keeps(own, each)) ?? key, key);
+  const lockers = ward.votes.filter((each) => locks(ward, each)).flatMap((each) => trusteeOf(ward, each)?.key ?? []);
+  const removesALocker = motion.kind === "revoke" && hasKey({ keys: lockers }, motion.key);
+  return !isLocked(own) || (isSenior && (!areOfficers || removesALocker))
+    ? ward.keys.length + trustees.indexOf(named)
+    : -1;
+}
+
+function comesLate(access: Access, motion: Motion): boolean {
+  const isOnlyKey = motion.kind === "keepOnly" && access.keys.length === 1 && hasKey(access, motion.key);
+  if (access.board.areOfficers) return isOnlyKey && !isLocked(access);
+  const changesNothing =
+    motion.kind === "appoint"
+      ? equal(Board.encode(motion.board), Board.encode(access.board))
+      : isOnlyKey && carrying(access, motion).mandates.every((each) => access.mandates.includes(each));
+  return changesNothing && !isAlone(access) && access.votes.length === 0;
+}
+
+function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motion): Verdict {
+  const { access } = ward;
+  const { trustees, areOfficers } = access.board;
+  switch (motion.kind) {
+    case "appoint": {
+      const mayServe = ({ account, key }: Board["trustees"][number]) =>
+        account !== ward.number &&
+        (trustees.some((seated) => seated.account === account && equal(seated.key, key)) ||
+          hasKey(electorate.accessOf(account) ?? { keys: [] }, key));
+      return fitIf(access.votes.some(isFor(motion)) || motion.board.trustees.every(mayServe));
+    }
+    case "grant":
+      return checkGrant(signer, ward, motion.mandate, electorate.time);
+    case "cancel":
+      return mandateCalled(access, motion.name) ? "done" : "no mandate";
+    case "revoke":
+      return fitIf(
+        hasKey(access, motion.key)
+          ? access.keys.length > 1
+          : trustees.some(({ key }) => equal(key, motion.key)) &&
+              carrying(access, motion).board.areOfficers === areOfficers,
+      );
+    case "keepOnly":
+    case "halt":
+    case "withdraw":
+      return "done";
+  }
+}
+
+function checkGrant({ key }: Voter, ward: Party, mandate: Mandate, time: bigint): Verdict {
+  const { board, mandates } = ward.access;
+  const replaced = mandateCalled(ward.access, nameOf(mandate));
+  if (replaced && !(replaced.kind === "monthly" && replaced.held)) return "mandate exists";
+  const hasRoom = replaced !== undefined || mandates.length < MAX_MANDATES;
+  if (mandate.kind === "forRun") return fitIf(hasRoom && board.areOfficers);
+  if (openMonths(time).some((month) => mandate.nextMonth <= month && mayHavePaid(ward, mandate, month)))
+    return "not due";
+  return fitIf(hasRoom && !mandate.held && (board.areOfficers || equal(mandate.key, key)));
+}
+
+function mayHavePaid({ account: { collected }, access }: Party, payment: Monthly, month: bigint): boolean {
+  if (collected?.month !== month) return month < (collected?.month ?? 0n);
+  const spelt = ({ name, recipient }: Monthly) => markOf(3, text.encode(name), varint.encode(recipient));
+  const folded = (each: Monthly) => FOLDED | spelt({ ...each, name: foldName(each.name) });
+  const ofOthers = access.mandates.flatMap((each) =>
+    each.kind === "monthly" && folded(each) !== folded(payment) ? spelt(each) : [],
+  );
+  return (
+    collected.marks.length === MAX_MANDATES ||
+    collected.marks.some((mark) => mark === folded(payment) || (mark < FOLDED && !ofOthers.includes(mark)))
+  );
+}
+
+const fitIf = (fits: boolean): Verdict => (fits ? "done" : "unfit change");
