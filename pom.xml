@@ -31,7 +31,7 @@
     <!-- Records may hold bytes, enums are encoded by ordinal, and Netty reports a failed write to the channel. -->
     <errorProne.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:NullAway:ERROR</errorProne.checks>
     <!-- In the product's code nothing is null unless it says @Nullable. Fields that picocli fills in are exempt. -->
-    <nullAway.options>-XepOpt:NullAway:AnnotatedPackages=coop.tidewater -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.* -XepExcludedPaths:.*/src/test/.*</nullAway.options>
+    <nullAway.options>-XepOpt:NullAway:AnnotatedPackages=coop.tidewater -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</nullAway.options>
   </properties>
 
   <dependencyManagement>
@@ -124,6 +124,19 @@
             </path>
           </annotationProcessorPaths>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <compilerArgs>
+                <arg>-XDcompilePolicy=simple</arg>
+                <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
+                <arg>--should-stop=ifError=FLOW</arg>
+                <arg>-Xplugin:ErrorProne ${errorProne.checks} -Xep:NullAway:OFF</arg>
+              </compilerArgs>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
@@ -142,6 +155,7 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes><include>src/*/java/**/*.java</include><include>runners/*.java</include></includes>
             <palantirJavaFormat><version>2.103.0</version></palantirJavaFormat>
           </java>
         </configuration>
@@ -168,6 +182,12 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration combine.self="override"/>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration combine.self="override"/>
+              </execution>
+            </executions>
           </plugin>
         </plugins>
       </build>

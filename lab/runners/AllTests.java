@@ -19,8 +19,9 @@ final class AllTests {
     private static final int LINES_OF_A_FAILURE = 200;
 
     /** Only the order of the tests depends on it. Each run leaves a fresh one in target/. */
-    private static final List<String> SLOWEST_FIRST =
-            Sources.read(Sources.ROOT.resolve("lab/runners/slowest.txt")).lines().toList();
+    private static final List<String> SLOWEST_FIRST = Sources.read(Sources.ROOT.resolve("lab/runners/slowest.txt"))
+            .lines()
+            .toList();
 
     private static final Duration SLOW = Duration.ofSeconds(30);
 
@@ -74,8 +75,8 @@ final class AllTests {
     private static String describe(Timed result) {
         boolean passed = result.run().passed();
         List<String> log = result.run().log().lines().toList();
-        var text = new StringBuilder(
-                "%-6s %4d s  %s%n".formatted(passed ? "ok" : "FAILED", result.time().toSeconds(), result.name()));
+        var text = new StringBuilder("%-6s %4d s  %s%n"
+                .formatted(passed ? "ok" : "FAILED", result.time().toSeconds(), result.name()));
         log.stream()
                 .skip(passed ? 0 : Math.max(0, log.size() - LINES_OF_A_FAILURE))
                 .filter(line -> !passed || line.startsWith("SKIPPED"))
@@ -91,15 +92,21 @@ final class AllTests {
                         .sorted(Comparator.comparing(Timed::time).reversed())
                         .map(Timed::name)
                         .toList());
-        List<Timed> failed = results.stream().filter(result -> !result.run().passed()).toList();
-        failed.forEach(result -> System.out.println("FAILED " + result.name() + " " + result.run().failedTests()));
+        List<Timed> failed =
+                results.stream().filter(result -> !result.run().passed()).toList();
+        failed.forEach(result -> System.out.println(
+                "FAILED " + result.name() + " " + result.run().failedTests()));
         List<TestRun> runs = results.stream().map(Timed::run).toList();
         int passed = runs.stream().mapToInt(run -> run.count("successful")).sum();
         System.out.printf(
                 "%d passed, %d failed, %d skipped%n",
                 passed,
-                failed.stream().mapToInt(result -> Math.max(1, result.run().count("failed"))).sum(),
-                runs.stream().mapToInt(run -> run.count("skipped") + run.count("aborted")).sum());
+                failed.stream()
+                        .mapToInt(result -> Math.max(1, result.run().count("failed")))
+                        .sum(),
+                runs.stream()
+                        .mapToInt(run -> run.count("skipped") + run.count("aborted"))
+                        .sum());
         return failed.isEmpty() && passed > 0;
     }
 }

@@ -107,15 +107,17 @@ final class Mutants {
         }
 
         void compileInto(Path folder) throws IOException {
-            List<String> arguments = new ArrayList<>(
-                    List.of("-proc:none", "-d", folder.toString(), "--class-path", TestRun.classPathOf(tests.module())));
+            List<String> arguments = new ArrayList<>(List.of(
+                    "-proc:none", "-d", folder.toString(), "--class-path", TestRun.classPathOf(tests.module())));
             for (Path file : editedSources.keySet()) {
                 Path copy = folder.resolve(file.getFileName());
                 arguments.add(Files.writeString(copy, editedSources.get(file)).toString());
                 // The compiler copies a constant into the classes that use it.
-                Pattern constant = Pattern.compile("\\b" + file.getFileName().toString().replace(".java", "\\.[A-Z_]{2}"));
+                Pattern constant =
+                        Pattern.compile("\\b" + file.getFileName().toString().replace(".java", "\\.[A-Z_]{2}"));
                 Sources.PRODUCT.stream()
-                        .filter(other -> Sources.moduleOf(other).equals(Sources.moduleOf(file)) && !editedSources.containsKey(other))
+                        .filter(other -> Sources.moduleOf(other).equals(Sources.moduleOf(file))
+                                && !editedSources.containsKey(other))
                         .filter(other -> constant.matcher(Sources.read(other)).find())
                         .forEach(other -> arguments.add(other.toString()));
             }
@@ -144,7 +146,10 @@ final class Mutants {
         List<String> names = new ArrayList<>(List.of(arguments));
         boolean onlyChecks = names.remove("--check");
         Mutants all = new Mutants();
-        all.load(names.isEmpty() ? Sources.list(Sources.ROOT.resolve("lab/mutants")) : names.stream().map(Path::of).toList());
+        all.load(
+                names.isEmpty()
+                        ? Sources.list(Sources.ROOT.resolve("lab/mutants"))
+                        : names.stream().map(Path::of).toList());
         if (!onlyChecks) {
             all.tryOut();
         }

@@ -163,7 +163,8 @@ class SharedVectorsTest {
             verifier.learn(Decoder.whole(bytes(VECTORS.get("genesis")), Genesis::decode));
             verifier.learn(Decoder.whole(bytes(VECTORS.get("epochEdit")), EpochEdit::decode));
             Answer answer = Decoder.whole(bytes(vector.get("given")), Answer::decode);
-            verifier.verified(answer.anchor()).orElseThrow(() -> LedgerException.forged("the anchor does not hold"));
+            var _ = verifier.verified(answer.anchor())
+                    .orElseThrow(() -> LedgerException.forged("the anchor does not hold"));
             Query<?> query = Decoder.whole(bytes(vector.get("query")), Query::decode);
             return Checks.reading(query, vector.get("minPosition").asLong(), new Response.Value(answer))
                     .value()

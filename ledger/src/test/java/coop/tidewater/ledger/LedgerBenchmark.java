@@ -255,7 +255,10 @@ final class LedgerBenchmark {
     private void read(int perSecond) {
         var draws = new SplittableRandom(2);
         long start = System.nanoTime();
-        for (long hundreds = 0; perSecond > 0; hundreds++) {
+        if (perSecond <= 0) {
+            return;
+        }
+        for (long hundreds = 0; ; hundreds++) {
             LockSupport.parkNanos(start + hundreds * 100_000_000_000L / perSecond - System.nanoTime());
             for (int i = 0; i < 100; i++) {
                 ledger.read(
