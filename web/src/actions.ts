@@ -147,7 +147,8 @@ const WireOperation = union({
   setPublicAddress: [18, { address: publicAddress }],
   withdrawApproval: [50, { proposal: varint }],
   move: [51, { address: text }],
-  attest: [40, { held: Reach }],
+  legacyAttest: [40, { held: Reach }],
+  attest: [41, { epoch: record({ number: varint, hash: Hash }), held: Reach }],
   addKey: [30, { newKey: NewKey }],
   vote: [31, { account: varint, motion: plainMotion }],
   recover: [32, { account: varint, newKey: NewKey }],
@@ -273,6 +274,7 @@ const FIRST_VERDICTS = [
   "beyond the history",
   "coop has an archive",
   "authorship unproved",
+  "another epoch",
 ] as const;
 const MEMBERS_VERDICTS = [
   "no vote",

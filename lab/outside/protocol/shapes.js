@@ -88,6 +88,7 @@ const operation = (r) =>
     15: () => ({ kind: 'dismissSteward', account: r.varint() }),
     16: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
     40: () => ({ kind: 'attest', ...reach(r) }),
+    41: () => ({ kind: 'attest', epoch: { number: r.varint(), hash: r.hex() }, ...reach(r) }),
     50: () => ({ kind: 'withdrawApproval', proposal: r.varint() }),
     51: () => ({ kind: 'move', address: r.text() }),
     17: () => ({

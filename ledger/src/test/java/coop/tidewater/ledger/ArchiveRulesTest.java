@@ -1,5 +1,8 @@
 package coop.tidewater.ledger;
 
+import java.util.List;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.EpochId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
@@ -73,6 +76,23 @@ class ArchiveRulesTest {
     }
 
     @Test
+    void anAttestationCountsOnlyInTheEpochThatItNames() {
+        list(0);
+        pass(new Change.RequireArchives(1));
+        EpochId beforeRescue = ledger.committee().id();
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+        var abandoned = new EpochId(ledger.roster().epoch(), Hash.ZERO);
+        var held = new Reach(5, 1);
+
+        assertThat(List.of(new Operation.Attest(beforeRescue, held), new Operation.Attest(abandoned, held), new Operation.LegacyAttest(held)))
+                .map(stale -> town.perform(ledger, Town.operator(0), stale).verdict())
+                .containsOnly(Verdict.ANOTHER_EPOCH);
+        assertThat(released()).isEqualTo(Reach.NOTHING);
+        attest(0, 5, 1);
+        assertThat(released()).isEqualTo(held);
+    }
+
+    @Test
     void aVoteCanSettleForThree() {
         foundWithSeats(13);
         list(0, 1, 2);
@@ -94,9 +114,9 @@ class ArchiveRulesTest {
         fillTheRoom();
         long before = ledger.applied().height();
 
-        town.perform(ledger, 4, new Operation.Attest(new Reach(before - 1, 1)));
+        town.perform(ledger, 4, new Operation.Attest(ledger.committee().id(), new Reach(before - 1, 1)));
         assertThat(refusal(POST)).as("the last of it is not attested").contains(Quota.POSTS);
-        town.perform(ledger, 4, new Operation.Attest(new Reach(before + 1, 1)));
+        town.perform(ledger, 4, new Operation.Attest(ledger.committee().id(), new Reach(before + 1, 1)));
         assertThat(refusal(POST)).isEmpty();
         assertThat(refusal(new Operation.Leave(Town.COMMONS))).isEmpty();
     }
@@ -144,7 +164,7 @@ class ArchiveRulesTest {
     }
 
     private Verdict attest(int seat, long height, long pages) {
-        return town.perform(ledger, Town.operator(seat), new Operation.Attest(new Reach(height, pages)))
+        return town.perform(ledger, Town.operator(seat), new Operation.Attest(ledger.committee().id(), new Reach(height, pages)))
                 .verdict();
     }
 

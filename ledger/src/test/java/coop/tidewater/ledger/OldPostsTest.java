@@ -387,7 +387,7 @@ class OldPostsTest {
     private void release(Ledger ledger, Reach reach) {
         town.vote(ledger, new Change.RequireArchives(1));
         town.vote(ledger, new Change.SetArchive(ARCHIVE, "http://archive"));
-        town.perform(ledger, ARCHIVE, new Operation.Attest(reach));
+        town.perform(ledger, ARCHIVE, new Operation.Attest(ledger.committee().id(), reach));
         IntStream.rangeClosed(0, Ledger.MIN_SNAPSHOTS).forEach(_ -> town.order(ledger));
     }
 

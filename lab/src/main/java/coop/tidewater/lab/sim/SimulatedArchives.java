@@ -1,5 +1,8 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.archive.ArchiveReader;
@@ -100,6 +103,7 @@ final class SimulatedArchives implements ArchiveSource {
         final MemoryArchive store = new MemoryArchive();
         Reach held = Reach.NOTHING;
         Reach attested = Reach.NOTHING;
+        long attestedEpoch;
         boolean awaitsReceipt;
         long actionsSigned;
 
@@ -193,13 +197,21 @@ final class SimulatedArchives implements ArchiveSource {
 
     private void attest(Archive archive, long account, Machine entry) {
         Reach claim = archive.kind.lies() ? allThatExists(entry.ledger()) : archive.held;
-        if (!archive.awaitsReceipt && !archive.attested.covers(claim)) {
+        EpochId epoch = epochOf(entry.ledger());
+        if (!archive.awaitsReceipt && (!archive.attested.covers(claim) || epoch.number() > archive.attestedEpoch)) {
+            archive.attestedEpoch = epoch.number();
             archive.awaitsReceipt = true;
             archive.attested = claim;
             Action action = StandInSigner.sign(
-                    world.genesis().hash(), account, KEY, archive.actionsSigned++, new Operation.Attest(claim));
+                    world.genesis().hash(), account, KEY, archive.actionsSigned++, new Operation.Attest(epoch, claim));
             world.clients().getFirst().send(action, entry.id(), _ -> archive.awaitsReceipt = false);
         }
+    }
+
+    private EpochId epochOf(NodeLedger ledger) {
+        Hash network = world.genesis().hash();
+        List<EpochChange> changes = ledger.epochChanges(0, Integer.MAX_VALUE);
+        return changes.isEmpty() ? EpochId.first(network) : EpochId.after(changes.getLast().lastBlock().header(), network);
     }
 
     private static Reach allThatExists(NodeLedger ledger) {

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Unarchived;
 import coop.tidewater.protocol.state.Archives;
@@ -15,21 +17,28 @@ import java.util.function.UnaryOperator;
 /** What the archives attest and the operators vote releases old history, and gives co-ops their room on the nodes' disks back. */
 final class ArchiveRules {
     private final Records records;
+    private final EpochId epoch;
     private final long height;
     private final long timeMillis;
 
-    ArchiveRules(Records records, long height, long timeMillis) {
+    ArchiveRules(Records records, EpochId epoch, long height, long timeMillis) {
         this.records = records;
+        this.epoch = epoch;
         this.height = height;
         this.timeMillis = timeMillis;
     }
 
     /** An archive may attest to less than before. That takes back nothing that is released, but it warns the operators. */
-    Verdict attest(ActingAccount signer, Reach held) {
+    Verdict attest(ActingAccount signer, Operation.Attest attestation) {
         Optional<Archive> archive = archives().signingAs(signer.number());
         if (archive.isEmpty()) {
             return Verdict.NOT_AN_ARCHIVE;
         }
+        // A rescue ends the epoch, so nothing that was signed before it counts after it.
+        if (!attestation.epoch().equals(epoch)) {
+            return Verdict.ANOTHER_EPOCH;
+        }
+        Reach held = attestation.held();
         if (!new Reach(height - 1, now().pages()).covers(held)) {
             return Verdict.BEYOND_THE_HISTORY;
         }

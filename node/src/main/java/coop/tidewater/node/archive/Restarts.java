@@ -1,5 +1,9 @@
 package coop.tidewater.node.archive;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import coop.tidewater.ledger.archive.UnreadableException;
+import coop.tidewater.protocol.roster.EpochId;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.client.Verifier;
@@ -25,33 +29,83 @@ final class Restarts {
     private final Verifier verifier;
     private final CheckedArchive own;
 
-    /** The archive has gone back at every restart among so many changes of roster. */
-    private int passedChanges;
+    /** Without a progress that lists them, only the marks say at which restarts it has gone back. */
+    private final boolean goesByMarks;
 
-    Restarts(ArchiveStore store, Verifier verifier) {
+    /** Those of the history that the store holds. */
+    private final List<RestartPoint> passed;
+
+    Restarts(ArchiveStore store, Verifier verifier, Optional<List<RestartPoint>> saved) {
         this.store = store;
         this.verifier = verifier;
         this.own = new CheckedArchive(store, verifier);
+        this.goesByMarks = saved.isEmpty();
+        this.passed = new ArrayList<>(saved.orElse(List.of()));
     }
 
     /** The first that is known, and at which the archive has still to go back. */
     synchronized Optional<BlockHeader> due() {
-        if (passedChanges < verifier.rosterCount() - 1) {
-            List<EpochChange> changes =
-                    verifier.lineage(verifier.rosterCount() - 1L).changes();
-            for (; passedChanges < changes.size(); passedChanges++) {
-                EpochChange change = changes.get(passedChanges);
-                if (change.isRestart() && !isStored(markOf(change.lastBlock().header()))) {
-                    return Optional.of(change.lastBlock().header());
+        for (BlockHeader restart : known()) {
+            if (!passed.contains(pointOf(restart))) {
+                if (!goesByMarks || !isMarked(restart)) {
+                    return Optional.of(restart);
                 }
+                passed.add(pointOf(restart));
             }
         }
         return Optional.empty();
     }
 
-    /** The last step of going back. All before it may be done again after a crash. */
-    void markPassed(BlockHeader restart) {
+    /** The newest known epoch, unless the store may hold blocks of another history than that epoch's. */
+    Optional<EpochId> epochHeld() {
+        List<EpochChange> changes = changes();
+        EpochId newest = changes.isEmpty()
+                ? EpochId.first(verifier.network())
+                : EpochId.after(changes.getLast().lastBlock().header(), verifier.network());
+        return due().isEmpty() ? Optional.of(newest) : Optional.empty();
+    }
+
+    synchronized List<RestartPoint> passed() {
+        return List.copyOf(passed);
+    }
+
+    /** The restart's own height; or that of an earlier rescue which the archive followed, and which has itself been given up. */
+    synchronized long firstHeightInDoubt(BlockHeader restart) {
+        return abandoned().stream().mapToLong(RestartPoint::height).reduce(restart.height(), Math::min);
+    }
+
+    /** All that comes before it may be done again after a crash. */
+    synchronized void markPassed(BlockHeader restart) {
         store.put(markOf(restart), restart.hash(verifier.network()).bytes());
+        passed.removeAll(abandoned());
+        passed.add(pointOf(restart));
+    }
+
+    private List<RestartPoint> abandoned() {
+        List<RestartPoint> known = known().stream().map(this::pointOf).toList();
+        return passed.stream().filter(point -> !known.contains(point)).toList();
+    }
+
+    private List<BlockHeader> known() {
+        return changes().stream().filter(EpochChange::isRestart).map(change -> change.lastBlock().header()).toList();
+    }
+
+    private List<EpochChange> changes() {
+        return verifier.rosterCount() == 0 ? List.of() : verifier.lineage(verifier.rosterCount() - 1L).changes();
+    }
+
+    private RestartPoint pointOf(BlockHeader restart) {
+        return new RestartPoint(EpochId.after(restart, verifier.network()), restart.height());
+    }
+
+    private boolean isMarked(BlockHeader restart) {
+        try {
+            return store.get(markOf(restart))
+                    .filter(mark -> Arrays.equals(mark, restart.hash(verifier.network()).bytes()))
+                    .isPresent();
+        } catch (UnreadableException badSector) {
+            return false;
+        }
     }
 
     private static String markOf(BlockHeader restart) {
@@ -69,9 +123,10 @@ final class Restarts {
      * @param released as of the restart, or later
      */
     Reach clearFrom(BlockHeader restart, Reach held, Reach released) {
-        boolean hasGivenUp = hasGivenUpBlocks(Segment.numberOf(restart.height()));
+        long height = firstHeightInDoubt(restart);
+        boolean hasGivenUp = height < restart.height() || hasGivenUpBlocks(Segment.numberOf(height));
         if (hasGivenUp) {
-            setAsideBlocks(restart, released.height());
+            setAsideBlocks(restart, height, released.height());
         }
         for (long epoch = verifier.rosterCount() - 1L; isStored(CheckedArchive.epochName(epoch)); epoch++) {
             store.delete(CheckedArchive.epochName(epoch));
@@ -80,8 +135,8 @@ final class Restarts {
             store.delete(CheckedArchive.WAIVER);
         }
         return new Reach(
-                Math.min(held.height(), Segment.numberOf(restart.height()) * Segment.BLOCKS),
-                Math.min(held.pages(), clearPagesFrom(restart, held.pages(), released.pages(), hasGivenUp)));
+                Math.min(held.height(), Segment.numberOf(height) * Segment.BLOCKS),
+                Math.min(held.pages(), clearPagesFrom(height, held.pages(), released.pages(), hasGivenUp)));
     }
 
     private boolean hasGivenUpBlocks(long segment) {
@@ -98,8 +153,8 @@ final class Restarts {
      * They may be the only record of the lost receipts. If they hold the end of an epoch, the later ones may pass for blocks of the new
      * roster. So the segments after the restart's are deleted unless they are released, the last one first in case of a crash.
      */
-    private void setAsideBlocks(BlockHeader restart, long releasedHeight) {
-        long first = Segment.numberOf(restart.height());
+    private void setAsideBlocks(BlockHeader restart, long height, long releasedHeight) {
+        long first = Segment.numberOf(height);
         long last = first;
         while (isStored(Segment.nameOf(last + 1))) {
             last++;
@@ -107,7 +162,7 @@ final class Restarts {
         for (long segment = last; segment >= first; segment--) {
             String name = Segment.nameOf(segment);
             boolean isToGo = segment > first && Segment.firstHeightOf(segment) > releasedHeight;
-            if (isToGo || hasGivenUpBlocks(segment)) {
+            if (isToGo || height < restart.height() || hasGivenUpBlocks(segment)) {
                 String copy = String.format(Locale.ROOT, "restarts/%09d/%s", restart.epoch(), name);
                 bytesOf(segment).ifPresent(bytes -> {
                     store.put(copy, bytes);
@@ -124,7 +179,7 @@ final class Restarts {
      * Gives a number of pages that were full before the restart. A later one may not be full yet, so that no node could replace it when
      * one of its posts is erased. It is deleted unless it proves itself, or is released: then it is full, and may be the only copy.
      */
-    private long clearPagesFrom(BlockHeader restart, long heldPages, long releasedPages, boolean hasGivenUp) {
+    private long clearPagesFrom(long height, long heldPages, long releasedPages, boolean hasGivenUp) {
         long end = heldPages;
         while (LongStream.range(end, end + Archiver.PAGES_AT_ONCE)
                 .anyMatch(page -> isStored(ArchivedPosts.pageName(page)))) {
@@ -134,7 +189,7 @@ final class Restarts {
             long page = end - 1;
             Optional<Long> provedHeight = Curator.attempt(
                     () -> own.page(page).answer().anchor().header().height());
-            if (provedHeight.filter(height -> height < restart.height()).isPresent()) {
+            if (provedHeight.filter(proved -> proved < height).isPresent()) {
                 break;
             }
             if ((hasGivenUp || provedHeight.isEmpty()) && page >= releasedPages) {

@@ -165,7 +165,7 @@ class ArchiveFaultsTest extends WithAnArchive {
         var backup = new Store();
         new Archiver(backup, Optional.empty(), client, Optional.empty()).catchUp();
         node.order(List.of(node.sign(0, client.erasureOf(300).join())));
-        node.order(List.of(node.sign(ARCHIVIST, new Operation.Attest(new Reach(Segment.BLOCKS, 2)))));
+        node.order(List.of(node.sign(ARCHIVIST, node.attestation(new Reach(Segment.BLOCKS, 2)))));
         dropWhatIsReleased();
 
         var archiver = new Archiver(archive, Optional.of(backup), client, Optional.empty());
@@ -311,7 +311,7 @@ class ArchiveFaultsTest extends WithAnArchive {
         closedAfterwards(() -> mayWritePages.complete(null));
 
         assertThat(signed.get(60, TimeUnit.SECONDS).operation())
-                .isEqualTo(new Operation.Attest(new Reach(Segment.BLOCKS, 0)));
+                .isEqualTo(node.attestation(new Reach(Segment.BLOCKS, 0)));
     }
 
     @Test

@@ -110,7 +110,7 @@ class ArchiveReadsTest {
         archiver.catchUp();
         assertThat(archiver.held()).isEqualTo(HELD);
         honest.names().forEach(name -> liar.put(name, honest.get(name).orElseThrow()));
-        node.order(List.of(node.sign(HONEST, new Operation.Attest(HELD)), node.sign(LIAR, new Operation.Attest(HELD))));
+        node.order(List.of(node.sign(HONEST, node.attestation(HELD)), node.sign(LIAR, node.attestation(HELD))));
         pass(Ledger.MIN_SNAPSHOTS + 1);
         assertThat(node.ledger.blocks(1, 1)).isEmpty();
     }

@@ -111,7 +111,7 @@ class RescuedArchiveTest extends WithAnArchive {
                 Optional.empty(),
                 ofBoth,
                 Optional.of(new Archiver.Attester(ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, action -> {
-                    if (action.operation() instanceof Operation.Attest(Reach reach)
+                    if (action.operation() instanceof Operation.Attest(_, Reach reach)
                             && ofBoth.verifier().rosterCount() > 1
                             && reach.height() > RESTART) {
                         attested.complete(reach);
@@ -152,6 +152,22 @@ class RescuedArchiveTest extends WithAnArchive {
         caughtUp();
 
         assertHoldsOnlyTheTrueHistory();
+    }
+
+    /** The second rescue begins from a disk that turned up after the first, so its restart comes later than all that the archive holds. */
+    @Test
+    void itGoesBackToBeforeARescueThatIsItselfGivenUp() {
+        rescue();
+        client = clientOf(after);
+        caughtUp();
+
+        node = before;
+        giveUpTheEndOfAnEpochToo();
+        client = clientOf(before);
+
+        assertThat(caughtUp().held()).isEqualTo(new Reach(5 * Segment.BLOCKS, 4));
+        assertThat(new Segment(archive, 1).allBlocks()).map(Block::certified).contains(firstGivenUp);
+        assertThat(audit().linesHeight()).isEqualTo(5 * Segment.BLOCKS);
     }
 
     /** Its last segment is all of an epoch whose number and keys the true history has too. */

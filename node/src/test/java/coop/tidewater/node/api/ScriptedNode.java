@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.state.Reach;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -186,6 +187,10 @@ final class ScriptedNode implements Host, AutoCloseable {
     Action sign(long signer, Operation operation) {
         SigningKey key = signer < members ? KEY : operatorKey((int) signer - members);
         return Action.sign(network, signer, key, nextNumbers.merge(signer, 1L, Long::sum) - 1, operation);
+    }
+
+    Operation attestation(Reach held) {
+        return new Operation.Attest(ledger.committee().id(), held);
     }
 
     Action payment(long signer) {

@@ -147,7 +147,7 @@ final class StatementBenchmark {
                     node.sign(MEMBERS + 2, new Operation.Approve(proposal, change)),
                     node.sign(MEMBERS, new Operation.Enact(proposal, change))));
         }
-        node.order(List.of(node.sign(0, new Operation.Attest(new Reach(height, 0)))));
+        node.order(List.of(node.sign(0, node.attestation(new Reach(height, 0)))));
         IntStream.rangeClosed(0, Cadence.STANDARD.actionsPerCheckpoint() / BLOCK_ACTIONS)
                 .forEach(_ -> order(0));
         node.ledger.sync();

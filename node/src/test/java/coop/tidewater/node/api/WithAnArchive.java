@@ -139,7 +139,7 @@ abstract class WithAnArchive {
     }
 
     void attestAndDrop(Archiver archiver) {
-        node.order(List.of(node.sign(ARCHIVIST, new Operation.Attest(archiver.held()))));
+        node.order(List.of(node.sign(ARCHIVIST, node.attestation(archiver.held()))));
         dropWhatIsReleased();
     }
 

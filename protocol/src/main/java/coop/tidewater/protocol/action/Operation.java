@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.action;
 
+import coop.tidewater.protocol.roster.EpochId;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -78,7 +79,8 @@ public sealed interface Operation {
             case 17 -> PayBatch.decode(in);
             case 18 -> new SetPublicAddress(in.text(Governance.Operator.MAX_ADDRESS_BYTES));
             case 34 -> new Expel(in.varint(), in.varint(), in.flag());
-            case 40 -> new Attest(Reach.decode(in));
+            case 40 -> new LegacyAttest(Reach.decode(in));
+            case 41 -> new Attest(EpochId.decode(in), Reach.decode(in));
             case 30 -> new AddKey(NewKey.decode(in));
             case 31 -> new Vote(in.varint(), Motion.decode(in));
             case 32 -> new Recover(in.varint(), NewKey.decode(in));
@@ -360,8 +362,21 @@ public sealed interface Operation {
         }
     }
 
-    /** A listed archive says how much of the history it holds, and has read back. */
-    record Attest(Reach held) implements Operation {
+    /**
+     * A listed archive says how much of the history it holds, and has read back.
+     *
+     * @param epoch says which history, since after a rescue other blocks may have those heights
+     */
+    record Attest(EpochId epoch, Reach held) implements Operation {
+        @Override
+        public void encode(Encoder out) {
+            epoch.encode(out.octet(41));
+            held.encode(out);
+        }
+    }
+
+    /** Version 1's attestation, which old blocks hold. It names no epoch, and so is refused. */
+    record LegacyAttest(Reach held) implements Operation {
         @Override
         public void encode(Encoder out) {
             held.encode(out.octet(40));

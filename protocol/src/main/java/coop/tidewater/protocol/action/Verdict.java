@@ -49,6 +49,7 @@ public enum Verdict {
     AUTHORSHIP_UNPROVED(
             37,
             "the post's page is full, and the erasure does not prove who wrote it; read the post, and erase it again"),
+    ANOTHER_EPOCH(38, "the attestation does not name the present epoch"),
     NO_VOTE(50, "that key has no vote on this"),
     VOTE_OPEN(51, "keys cannot be added or changed while a vote on the account is open"),
     UNFIT_CHANGE(
