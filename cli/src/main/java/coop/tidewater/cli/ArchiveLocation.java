@@ -18,7 +18,7 @@ final class ArchiveLocation {
             names = "--s3-endpoint",
             paramLabel = "URL",
             description =
-                    "For an s3:// bucket that is not Amazon's. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.")
+                    "For an s3:// bucket that is not Amazon's. AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION are used, or else the AWS profile.")
     private @Nullable URI endpoint;
 
     ArchiveStore toWrite(String location) {

@@ -33,6 +33,11 @@ public final class ArchivedPosts {
         return Decoder.whole(bytes, Answer::decode);
     }
 
+    /** Nor in this. */
+    public static WholePage page(ArchiveReader archive, long page) {
+        return WholePage.fromBytes(page, answer(archive, page).proof().body());
+    }
+
     public static VolumeRoots roots(ArchiveReader archive, long volume) {
         return VolumeRoots.fromBytes(archive.range(rootsName(volume), 0, VolumeRoots.MAX_BYTES)
                 .orElseThrow(() -> new ArchivedException("it lacks the roots of volume " + volume + " of the posts")));

@@ -1,5 +1,6 @@
 package coop.tidewater.node.archive;
 
+import coop.tidewater.ledger.archive.PostExcerpt;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.ledger.archive.ArchiveStore;
@@ -23,7 +24,6 @@ public final class ArchiveServer implements AutoCloseable {
     private static final Pattern PATH = Pattern.compile("(/[a-z0-9-]{1,64}){1,6}");
 
     private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
-    private static final int PIECE_BYTES = 256 << 10;
 
     /** Twice what a node asks at once. An answer that is not read holds a piece in memory, and keeps only its own address waiting. */
     private static final int ANSWERS_PER_ADDRESS = 16;
@@ -99,15 +99,21 @@ public final class ArchiveServer implements AutoCloseable {
         String path = exchange.getRequestURI().getRawPath();
         boolean isRead =
                 exchange.getRequestMethod().equals("GET") && PATH.matcher(path).matches();
-        OptionalLong size = isRead ? store.size(path.substring(1)) : OptionalLong.empty();
-        if (size.isEmpty()) {
-            exchange.sendResponseHeaders(404, -1);
+        if (isRead) {
+            String name = path.substring(1);
+            send(exchange, PostExcerpt.standInFor(name, store).orElse(store), name);
         } else {
-            send(exchange, path.substring(1), size.getAsLong());
+            exchange.sendResponseHeaders(404, -1);
         }
     }
 
-    private void send(HttpExchange exchange, String name, long size) throws IOException {
+    private static void send(HttpExchange exchange, ArchiveStore source, String name) throws IOException {
+        OptionalLong stored = source.size(name);
+        if (stored.isEmpty()) {
+            exchange.sendResponseHeaders(404, -1);
+            return;
+        }
+        long size = stored.getAsLong();
         Matcher range =
                 RANGE.matcher(String.valueOf(exchange.getRequestHeaders().getFirst("Range")));
         boolean isPart = range.matches();
@@ -121,11 +127,7 @@ public final class ArchiveServer implements AutoCloseable {
             exchange.getResponseHeaders().set("Content-Range", "bytes " + start + "-" + (end - 1) + "/" + size);
         }
         exchange.sendResponseHeaders(isPart ? 206 : 200, end - start);
-        for (long offset = start; offset < end; offset += PIECE_BYTES) {
-            exchange.getResponseBody()
-                    .write(store.range(name, offset, (int) Math.min(PIECE_BYTES, end - offset))
-                            .orElseThrow());
-        }
+        source.copy(name, start, end - start, exchange.getResponseBody());
     }
 
     @Override

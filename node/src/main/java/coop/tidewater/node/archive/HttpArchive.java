@@ -1,5 +1,6 @@
 package coop.tidewater.node.archive;
 
+import java.util.Arrays;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchivedException;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 /** An archive at its listed address: an {@link ArchiveServer}, or any web server or bucket that gives its objects with ranges. */
 public record HttpArchive(String address) implements ArchiveReader {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final int FORBIDDEN = 403;
     private static final int SLOWEST_BYTES_PER_MILLI = 4000;
 
     /** An archive's own index says how long a block is, so a liar could have every thread hold the most. */
@@ -49,7 +51,8 @@ public record HttpArchive(String address) implements ArchiveReader {
     }
 
     private Optional<byte[]> fetch(String name, long offset, int wanted) {
-        var request = HttpRequest.newBuilder(URI.create(address + "/" + name))
+        String url = address + "/" + name;
+        var request = HttpRequest.newBuilder(URI.create(url))
                 .header("Range", "bytes=" + offset + "-" + (offset + wanted - 1))
                 .timeout(PATIENCE)
                 .build();
@@ -62,20 +65,38 @@ public record HttpArchive(String address) implements ArchiveReader {
                     answer.get(PATIENCE.toMillis() + wanted / SLOWEST_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
             return switch (response.statusCode()) {
                 case 206 -> Optional.of(response.body());
+                // A server may give a short object whole, whatever was asked for.
+                case 200 -> Optional.of(partOf(response.body(), offset, wanted));
                 case 404 -> Optional.empty();
                 case 416 -> Optional.of(new byte[0]);
-                default -> throw failure("it answers with the status " + response.statusCode());
+                default -> {
+                    if (response.statusCode() == FORBIDDEN && isPublicApartFrom(name)) {
+                        yield Optional.empty();
+                    }
+                    // A redirect is not followed, or an archive could aim the nodes at any address.
+                    throw failure(url + " answers with the status " + response.statusCode()
+                            + response.headers().firstValue("Location").map(_ -> ", a redirect. Name the archive by the address that it has moved to").orElse(""));
+                }
             };
         } catch (ExecutionException e) {
-            throw failure("the archive cannot be read (" + e.getCause() + ")");
+            throw failure(url + " cannot be read (" + e.getCause() + ")");
         } catch (TimeoutException e) {
-            throw failure("it is too slow");
+            throw failure(url + " is too slow");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw failure("the read was interrupted");
         } finally {
             answer.cancel(true);
         }
+    }
+
+    /** A bucket that anyone may read, but not list, refuses what it lacks. */
+    private boolean isPublicApartFrom(String name) {
+        return !name.equals(CheckedArchive.GENESIS) && fetch(CheckedArchive.GENESIS, 0, 1).isPresent();
+    }
+
+    private static byte[] partOf(byte[] whole, long offset, int length) {
+        return Arrays.copyOfRange(whole, (int) Math.min(offset, whole.length), (int) Math.min(offset + length, whole.length));
     }
 
     static UncheckedIOException failure(String why) {

@@ -1,5 +1,8 @@
 package coop.tidewater.node.api;
 
+import java.util.concurrent.atomic.LongAdder;
+import coop.tidewater.node.archive.ListedArchives;
+import coop.tidewater.protocol.proof.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -83,6 +86,20 @@ class ArchiveStoresTest extends WithAnArchive {
         failReadsUntilWritten(roots, Integer.MAX_VALUE);
         assertTimeoutPreemptively(Duration.ofSeconds(60), () -> archiver.scrub(0));
         assertThat(audit().leftOut().pages()).hasToString("2 to 3");
+    }
+
+    @Test
+    void anOldPostCostsANodeOnlyThatPostAndItsPath() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        postPages(1, Post.NONE);
+        attestAndDrop(caughtUp());
+        var bytes = new LongAdder();
+        var query = new Query.OfPost(7);
+
+        assertThat(node.ledger.read(query, new ListedArchives(node.ledger, bytes::add)).open(query).orElseThrow().text())
+                .isEqualTo(textOf(7));
+        assertThat(bytes.sum()).isBetween(1L, 400L);
     }
 
     private void failReadsUntilWritten(String object, int mostTimes) {

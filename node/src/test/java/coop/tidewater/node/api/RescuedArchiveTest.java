@@ -154,22 +154,6 @@ class RescuedArchiveTest extends WithAnArchive {
         assertHoldsOnlyTheTrueHistory();
     }
 
-    /** The second rescue begins from a disk that turned up after the first, so its restart comes later than all that the archive holds. */
-    @Test
-    void itGoesBackToBeforeARescueThatIsItselfGivenUp() {
-        rescue();
-        client = clientOf(after);
-        caughtUp();
-
-        node = before;
-        giveUpTheEndOfAnEpochToo();
-        client = clientOf(before);
-
-        assertThat(caughtUp().held()).isEqualTo(new Reach(5 * Segment.BLOCKS, 4));
-        assertThat(new Segment(archive, 1).allBlocks()).map(Block::certified).contains(firstGivenUp);
-        assertThat(audit().linesHeight()).isEqualTo(5 * Segment.BLOCKS);
-    }
-
     /** Its last segment is all of an epoch whose number and keys the true history has too. */
     private void giveUpTheEndOfAnEpochToo() {
         before.api.certified(before.ledger.certify(

@@ -1,5 +1,6 @@
 package coop.tidewater.node.fuzz;
 
+import coop.tidewater.ledger.archive.PostExcerpt;
 import static coop.tidewater.node.fuzz.Specimens.GENESIS;
 import static coop.tidewater.node.fuzz.Specimens.NETWORK;
 import static coop.tidewater.node.fuzz.Specimens.bytesOf;
@@ -219,6 +220,7 @@ enum FuzzTarget {
         unlessRejected(() -> canonical(input, Space::decode, Space::encode));
         unlessRejected(() -> canonical(input, Post::decode, Post::encode));
         unlessRejected(() -> canonical(input, PostPage::decode, PostPage::encode));
+        unlessRejected(() -> canonical(input, PostExcerpt::decode, PostExcerpt::encode));
         unlessRejected(() -> canonical(input, Governance::decode, Governance::encode));
         unlessRejected(() -> canonical(input, Anchor::decode, Anchor::encode));
         unlessRejected(() -> canonical(input, Genesis::decode, Genesis::encode));
