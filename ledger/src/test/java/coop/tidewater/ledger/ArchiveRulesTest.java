@@ -1,18 +1,18 @@
 package coop.tidewater.ledger;
 
-import java.util.List;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.roster.EpochId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.OverQuota;
 import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Reach;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,7 +84,10 @@ class ArchiveRulesTest {
         var abandoned = new EpochId(ledger.roster().epoch(), Hash.ZERO);
         var held = new Reach(5, 1);
 
-        assertThat(List.of(new Operation.Attest(beforeRescue, held), new Operation.Attest(abandoned, held), new Operation.LegacyAttest(held)))
+        assertThat(List.of(
+                        new Operation.Attest(beforeRescue, held),
+                        new Operation.Attest(abandoned, held),
+                        new Operation.LegacyAttest(held)))
                 .map(stale -> town.perform(ledger, Town.operator(0), stale).verdict())
                 .containsOnly(Verdict.ANOTHER_EPOCH);
         assertThat(released()).isEqualTo(Reach.NOTHING);
@@ -164,7 +167,10 @@ class ArchiveRulesTest {
     }
 
     private Verdict attest(int seat, long height, long pages) {
-        return town.perform(ledger, Town.operator(seat), new Operation.Attest(ledger.committee().id(), new Reach(height, pages)))
+        return town.perform(
+                        ledger,
+                        Town.operator(seat),
+                        new Operation.Attest(ledger.committee().id(), new Reach(height, pages)))
                 .verdict();
     }
 

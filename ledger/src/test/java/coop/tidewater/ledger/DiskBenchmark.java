@@ -59,7 +59,13 @@ class DiskBenchmark {
                                     .toList());
                 }
                 if (second % ATTESTATION_SECONDS == 0) {
-                    order(ledger, millis, List.of(action(genesis, 0, new Operation.Attest(ledger.committee().id(), held))));
+                    order(
+                            ledger,
+                            millis,
+                            List.of(action(
+                                    genesis,
+                                    0,
+                                    new Operation.Attest(ledger.committee().id(), held))));
                     long posts = ledger.read(new Query.OfAccount(0))
                             .proof()
                             .summary()

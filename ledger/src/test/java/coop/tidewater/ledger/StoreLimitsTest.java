@@ -1,13 +1,15 @@
 package coop.tidewater.ledger;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import coop.tidewater.ledger.store.RocksStore;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.store.RocksStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class StoreLimitsTest {
     /** To reach either limit takes gigabytes or days, so this reads the settings that RocksDB says it runs with. */
     @ParameterizedTest

@@ -109,7 +109,7 @@ public final class Words {
             case Operation.SetRole set ->
                 "makes " + AccountName.of(set.member()) + " " + of(set.role()) + " of space " + set.space();
             case Operation.Publish publish -> "posts " + publish.textBytes() + " bytes to space " + publish.space();
-            case Operation.Attest(_, Reach held) -> "attests that its archive holds " + of(held);
+            case Operation.Attest(var _, Reach held) -> "attests that its archive holds " + of(held);
             case Operation.LegacyAttest(Reach held) -> "attests, as in version 1, that its archive holds " + of(held);
             case Operation.Erase erase -> "erases post " + erase.post();
             case Operation.AppointSteward appoint ->

@@ -1,8 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.archive.ArchiveReader;
@@ -13,10 +10,13 @@ import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Post;
@@ -211,7 +211,9 @@ final class SimulatedArchives implements ArchiveSource {
     private EpochId epochOf(NodeLedger ledger) {
         Hash network = world.genesis().hash();
         List<EpochChange> changes = ledger.epochChanges(0, Integer.MAX_VALUE);
-        return changes.isEmpty() ? EpochId.first(network) : EpochId.after(changes.getLast().lastBlock().header(), network);
+        return changes.isEmpty()
+                ? EpochId.first(network)
+                : EpochId.after(changes.getLast().lastBlock().header(), network);
     }
 
     private static Reach allThatExists(NodeLedger ledger) {

@@ -21,7 +21,8 @@ public interface ArchiveStore extends ArchiveReader, AutoCloseable {
     /** Writes out a part of an object that is there, and holds little of it in memory. */
     default void copy(String name, long offset, long length, OutputStream out) throws IOException {
         for (long done = 0; done < length; done += PIECE_BYTES) {
-            out.write(range(name, offset + done, (int) Math.min(PIECE_BYTES, length - done)).orElseThrow());
+            out.write(range(name, offset + done, (int) Math.min(PIECE_BYTES, length - done))
+                    .orElseThrow());
         }
     }
 

@@ -1,16 +1,17 @@
 package coop.tidewater.ledger.archive;
 
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.WholePage;
+import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.Optional;
-import java.util.List;
-import coop.tidewater.protocol.proof.WholePost;
-import coop.tidewater.protocol.proof.WholePage;
-import coop.tidewater.protocol.wire.MalformedException;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.state.Post;
+
 /**
  * One post of an archived page, with its path to the page's root. It is a hundredth of the page. No archive stores it: a running one cuts it
  * out when it is asked, and of a plain bucket the reader does so itself. Nothing in it is checked yet.

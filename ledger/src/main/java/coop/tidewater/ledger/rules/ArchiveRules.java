@@ -1,9 +1,9 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Unarchived;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Archives.Archive;
 import coop.tidewater.protocol.state.Change;

@@ -1,9 +1,9 @@
 package coop.tidewater.node.archive;
 
-import coop.tidewater.ledger.archive.PostExcerpt;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.ledger.archive.ArchiveStore;
+import coop.tidewater.ledger.archive.PostExcerpt;
 import coop.tidewater.node.config.Address;
 import java.io.IOException;
 import java.time.Duration;

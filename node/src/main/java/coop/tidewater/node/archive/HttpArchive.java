@@ -1,6 +1,5 @@
 package coop.tidewater.node.archive;
 
-import java.util.Arrays;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchivedException;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -75,7 +75,10 @@ public record HttpArchive(String address) implements ArchiveReader {
                     }
                     // A redirect is not followed, or an archive could aim the nodes at any address.
                     throw failure(url + " answers with the status " + response.statusCode()
-                            + response.headers().firstValue("Location").map(_ -> ", a redirect. Name the archive by the address that it has moved to").orElse(""));
+                            + response.headers()
+                                    .firstValue("Location")
+                                    .map(_ -> ", a redirect. Name the archive by the address that it has moved to")
+                                    .orElse(""));
                 }
             };
         } catch (ExecutionException e) {
@@ -92,11 +95,13 @@ public record HttpArchive(String address) implements ArchiveReader {
 
     /** A bucket that anyone may read, but not list, refuses what it lacks. */
     private boolean isPublicApartFrom(String name) {
-        return !name.equals(CheckedArchive.GENESIS) && fetch(CheckedArchive.GENESIS, 0, 1).isPresent();
+        return !name.equals(CheckedArchive.GENESIS)
+                && fetch(CheckedArchive.GENESIS, 0, 1).isPresent();
     }
 
     private static byte[] partOf(byte[] whole, long offset, int length) {
-        return Arrays.copyOfRange(whole, (int) Math.min(offset, whole.length), (int) Math.min(offset + length, whole.length));
+        return Arrays.copyOfRange(
+                whole, (int) Math.min(offset, whole.length), (int) Math.min(offset + length, whole.length));
     }
 
     static UncheckedIOException failure(String why) {

@@ -1,8 +1,9 @@
 package coop.tidewater.node.archive;
 
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
 /** Where a rescue began an epoch: after the block of that height. */
 record RestartPoint(EpochId began, long height) {
     static RestartPoint decode(Decoder in) {

@@ -1,18 +1,18 @@
 package coop.tidewater.node.archive;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import coop.tidewater.ledger.archive.UnreadableException;
-import coop.tidewater.protocol.roster.EpochId;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.client.Verifier;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Reach;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -87,11 +87,16 @@ final class Restarts {
     }
 
     private List<BlockHeader> known() {
-        return changes().stream().filter(EpochChange::isRestart).map(change -> change.lastBlock().header()).toList();
+        return changes().stream()
+                .filter(EpochChange::isRestart)
+                .map(change -> change.lastBlock().header())
+                .toList();
     }
 
     private List<EpochChange> changes() {
-        return verifier.rosterCount() == 0 ? List.of() : verifier.lineage(verifier.rosterCount() - 1L).changes();
+        return verifier.rosterCount() == 0
+                ? List.of()
+                : verifier.lineage(verifier.rosterCount() - 1L).changes();
     }
 
     private RestartPoint pointOf(BlockHeader restart) {
@@ -101,7 +106,8 @@ final class Restarts {
     private boolean isMarked(BlockHeader restart) {
         try {
             return store.get(markOf(restart))
-                    .filter(mark -> Arrays.equals(mark, restart.hash(verifier.network()).bytes()))
+                    .filter(mark ->
+                            Arrays.equals(mark, restart.hash(verifier.network()).bytes()))
                     .isPresent();
         } catch (UnreadableException badSector) {
             return false;

@@ -1,18 +1,14 @@
 package coop.tidewater.node.archive;
 
-import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
-import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
-import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import java.util.function.LongFunction;
-import java.io.OutputStream;
-import java.time.Duration;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -20,8 +16,12 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -55,8 +55,10 @@ public final class S3Store implements ArchiveStore {
         this.prefix = (location.getPath() + "/").replaceAll("/+", "/").substring(1);
         // Every object proves itself, and is read back. Many services know nothing of the newer checksums.
         S3ClientBuilder builder = S3Client.builder()
-                .httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTIONS).socketTimeout(PATIENCE))
-.overrideConfiguration(all -> all.apiCallAttemptTimeout(patienceFor.apply(0)))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTIONS)
+                        .socketTimeout(PATIENCE))
+                .overrideConfiguration(all -> all.apiCallAttemptTimeout(patienceFor.apply(0)))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
         endpoint.ifPresent(other -> builder.endpointOverride(other).forcePathStyle(true));
@@ -68,7 +70,9 @@ public final class S3Store implements ArchiveStore {
     private static Optional<Region> configuredRegion() {
         var places = new AwsRegionProviderChain(
                 new SystemSettingsRegionProvider(),
-                () -> Optional.ofNullable(System.getenv("AWS_DEFAULT_REGION")).map(Region::of).orElse(null),
+                () -> Optional.ofNullable(System.getenv("AWS_DEFAULT_REGION"))
+                        .map(Region::of)
+                        .orElse(null),
                 new AwsProfileRegionProvider());
         try {
             return Optional.of(places.getRegion());
@@ -81,7 +85,8 @@ public final class S3Store implements ArchiveStore {
     public Optional<byte[]> range(String name, long offset, int length) {
         return call("read", name, () -> {
             try {
-                return Optional.of(client.getObjectAsBytes(requestFor(name, offset, length)).asByteArrayUnsafe());
+                return Optional.of(client.getObjectAsBytes(requestFor(name, offset, length))
+                        .asByteArrayUnsafe());
             } catch (NoSuchKeyException absent) {
                 return Optional.empty();
             } catch (S3Exception e) {
@@ -133,7 +138,12 @@ public final class S3Store implements ArchiveStore {
         call(
                 "write",
                 name,
-                () -> client.putObject(put -> put.bucket(bucket).key(prefix + name).overrideConfiguration(one -> one.apiCallAttemptTimeout(patienceFor.apply(bytes.length))), RequestBody.fromBytes(bytes)));
+                () -> client.putObject(
+                        put -> put.bucket(bucket)
+                                .key(prefix + name)
+                                .overrideConfiguration(
+                                        one -> one.apiCallAttemptTimeout(patienceFor.apply(bytes.length))),
+                        RequestBody.fromBytes(bytes)));
     }
 
     @Override
@@ -156,7 +166,8 @@ public final class S3Store implements ArchiveStore {
             String why = "cannot " + verb + " s3://" + bucket + "/" + prefix + name + ": " + e.getMessage();
             // A refusal is never taken for absence, or the archive would write over objects that it merely cannot read.
             if (e instanceof S3Exception refusal && refusal.statusCode() == FORBIDDEN) {
-                why += ". The key needs s3:GetObject, s3:PutObject, s3:DeleteObject, and s3:ListBucket, without which a missing object is refused too";
+                why +=
+                        ". The key needs s3:GetObject, s3:PutObject, s3:DeleteObject, and s3:ListBucket, without which a missing object is refused too";
             }
             throw new UncheckedIOException(why, new IOException(why, e));
         }

@@ -1,8 +1,5 @@
 package coop.tidewater.node.api;
 
-import java.util.concurrent.atomic.LongAdder;
-import coop.tidewater.node.archive.ListedArchives;
-import coop.tidewater.protocol.proof.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -12,6 +9,8 @@ import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.FolderStore;
+import coop.tidewater.node.archive.ListedArchives;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Tag;
@@ -97,7 +97,11 @@ class ArchiveStoresTest extends WithAnArchive {
         var bytes = new LongAdder();
         var query = new Query.OfPost(7);
 
-        assertThat(node.ledger.read(query, new ListedArchives(node.ledger, bytes::add)).open(query).orElseThrow().text())
+        assertThat(node.ledger
+                        .read(query, new ListedArchives(node.ledger, bytes::add))
+                        .open(query)
+                        .orElseThrow()
+                        .text())
                 .isEqualTo(textOf(7));
         assertThat(bytes.sum()).isBetween(1L, 400L);
     }

@@ -111,7 +111,7 @@ class RescuedArchiveTest extends WithAnArchive {
                 Optional.empty(),
                 ofBoth,
                 Optional.of(new Archiver.Attester(ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, action -> {
-                    if (action.operation() instanceof Operation.Attest(_, Reach reach)
+                    if (action.operation() instanceof Operation.Attest(var _, Reach reach)
                             && ofBoth.verifier().rosterCount() > 1
                             && reach.height() > RESTART) {
                         attested.complete(reach);

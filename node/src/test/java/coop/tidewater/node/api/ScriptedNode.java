@@ -1,6 +1,5 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.protocol.state.Reach;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +36,7 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;

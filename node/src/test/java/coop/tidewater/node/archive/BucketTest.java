@@ -1,35 +1,37 @@
 package coop.tidewater.node.archive;
 
-import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import java.util.Random;
-import java.util.Properties;
-import java.util.Optional;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.net.URI;
-import java.lang.invoke.MethodHandles;
-import java.io.OutputStream;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.node.FreePorts;
 import coop.tidewater.node.config.Address;
-import coop.tidewater.ledger.archive.ArchiveReader;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Buckets and web hosts as they really answer, played by a server on the loopback. */
 @Timeout(60)
 class BucketTest {
@@ -90,7 +92,8 @@ class BucketTest {
                 var _ = new ArchiveServer(store, address)) {
             assertThat(store.size(NAME)).hasValue(bytes.length);
             requests.set(0);
-            assertThat(new HttpArchive("http://" + address).get(NAME).orElseThrow()).isEqualTo(bytes);
+            assertThat(new HttpArchive("http://" + address).get(NAME).orElseThrow())
+                    .isEqualTo(bytes);
         }
         assertThat(requests).hasValue(2);
     }
@@ -121,11 +124,14 @@ class BucketTest {
     @Test
     void aPublicBucketRefusesWhatItLacksAndAPrivateOneEverything() throws IOException {
         URI host = serve(exchange -> answer(
-                exchange, exchange.getRequestURI().getPath().equals("/public/genesis") ? 200 : 403, new byte[] {1, 2, 3}));
+                exchange, exchange.getRequestURI().getPath().equals("/public/genesis") ? 200 : 403, new byte[] {1, 2, 3
+                }));
 
-        assertThat(new HttpArchive(host + "/public").range("genesis", 1, 1).orElseThrow()).containsExactly(2);
+        assertThat(new HttpArchive(host + "/public").range("genesis", 1, 1).orElseThrow())
+                .containsExactly(2);
         assertThat(new HttpArchive(host + "/public").get(NAME)).isEmpty();
-        assertThatThrownBy(() -> new HttpArchive(host + "/private").get(NAME)).hasMessageContainingAll("/private/", "403");
+        assertThatThrownBy(() -> new HttpArchive(host + "/private").get(NAME))
+                .hasMessageContainingAll("/private/", "403");
     }
 
     @Test

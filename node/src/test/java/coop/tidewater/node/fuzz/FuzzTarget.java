@@ -1,6 +1,5 @@
 package coop.tidewater.node.fuzz;
 
-import coop.tidewater.ledger.archive.PostExcerpt;
 import static coop.tidewater.node.fuzz.Specimens.GENESIS;
 import static coop.tidewater.node.fuzz.Specimens.NETWORK;
 import static coop.tidewater.node.fuzz.Specimens.bytesOf;
@@ -9,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.RosterChain;
+import coop.tidewater.ledger.archive.PostExcerpt;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.node.api.JsonFuzzing;
 import coop.tidewater.node.log.LogFuzzing;

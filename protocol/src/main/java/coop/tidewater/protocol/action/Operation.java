@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.action;
 
-import coop.tidewater.protocol.roster.EpochId;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
