@@ -2,14 +2,14 @@ package coop.tidewater.cli;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
-import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
-import coop.tidewater.cli.user.WholeFile;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.NameCard;
 import coop.tidewater.client.SharedLink;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -29,19 +29,18 @@ record Inviting(Home home, Session session, Wallet.Key steward, String name) {
     void perform(List<String> nodes, Consumer<SharedLink.Invitation> show) throws IOException {
         NameCard.requireName(name);
         long signer = session.accountOf(steward);
-        List<PendingFile> earlier = PendingFile.find(
-                home.wallet(), action -> action.signer() == signer && Files.exists(ticketFile(action)));
+        Outbox outbox = session.outbox();
+        List<Action> earlier =
+                outbox.folder().pending(action -> action.signer() == signer && Files.exists(ticketFile(action)));
         if (!earlier.isEmpty()) {
             home.warn("An earlier command began an invitation of that name. This is the same one.");
         }
-        PendingFile pending =
-                earlier.isEmpty() ? PendingFile.keep(home.wallet(), signForNewTicket()) : earlier.getFirst();
-        Path ticketFile = ticketFile(pending.action());
+        Action action = earlier.isEmpty() ? signForNewTicket() : earlier.getFirst();
+        Path ticketFile = ticketFile(action);
         var ticket = SigningKey.fromSeed(Files.readAllBytes(ticketFile));
         Hash network = session.client().verifier().network();
-        Fate fate = pending.action().key().equals(steward.secret().publicKey())
-                ? Sending.await(session, pending)
-                : Sending.lookOrAwait(session, pending);
+        Fate fate =
+                session.explaining(() -> outbox.deliver(action, steward.secret().publicKey()));
         OptionalLong opened = fate instanceof Fate.Applied(Receipt receipt)
                 ? receipt.outcome().created()
                 : OptionalLong.empty();
@@ -50,7 +49,7 @@ record Inviting(Home home, Session session, Wallet.Key steward, String name) {
             show.accept(SharedLink.Invitation.of(network, nodes, account, ticket, card));
         });
         Files.deleteIfExists(ticketFile);
-        pending.remove();
+        outbox.folder().remove(action);
         if (opened.isEmpty()) {
             throw new CommandException("no account was opened. " + Words.of(fate));
         }

@@ -4,7 +4,6 @@ import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
-import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -154,7 +153,7 @@ final class MemberCommands {
 
         @Override
         public void perform() throws IOException {
-            Action action = PendingFile.read(file);
+            Action action = Sending.read(file);
             if (!action.verifies(sending.online().home().wallet().network().id())) {
                 throw new CommandException("the action in " + file + " is not signed for this network");
             }

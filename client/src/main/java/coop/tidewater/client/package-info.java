@@ -2,7 +2,7 @@
  * The Java library: sign, submit, fail over, verify. Start at {@link LedgerClient}.
  *
  * <pre>
- * A member           Member, AccountName, Reading, Statement, RunPayer
+ * A member           Member, AccountName, Reading, Statement, RunPayer; outbox/ does nothing twice
  * A whole network    LedgerClient, Attempts, Discovery, Patience, LedgerClock; failover/ decides whom to ask
  * One node           NodeClient, Connection, Call, Endpoint, NameLookup, Transport
  * What to believe    Verifier, Checks

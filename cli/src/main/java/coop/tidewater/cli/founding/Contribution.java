@@ -5,7 +5,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.cli.founding.FoundingSheet.Subject;
 import coop.tidewater.cli.sheet.Column;
 import coop.tidewater.cli.sheet.StatementFormat;
-import coop.tidewater.cli.user.WholeFile;
+import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Role;

@@ -125,9 +125,9 @@ final class Register<M> {
         return member;
     }
 
-    /** Two keyboards may spell one name with different code points. */
+    /** Two keyboards may spell one name with different code points, or a space that does not break. */
     static String composed(String name) {
-        return Normalizer.normalize(name, Normalizer.Form.NFC);
+        return Normalizer.normalize(name, Normalizer.Form.NFKC);
     }
 
     private static Role role(SheetRow row) {

@@ -2,12 +2,12 @@ package coop.tidewater.cli.sheet;
 
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
-import coop.tidewater.cli.user.PendingFile;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
+import coop.tidewater.client.outbox.Intention;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -96,7 +96,7 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
                 }
                 // This very row, as it was signed before the steward changed keys.
                 case Fate.Displaced(Action earlier, Receipt receipt)
-                when plan.made(earlier, row) && PendingFile.asksFor(earlier, action.operation()) -> {
+                when plan.made(earlier, row) && Intention.asksFor(earlier, action.operation()) -> {
                     log.append(new ReceiptLog.Entry(row, earlier, receipt));
                     results.receipted(row, receipt);
                 }

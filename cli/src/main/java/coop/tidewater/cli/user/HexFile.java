@@ -2,6 +2,7 @@ package coop.tidewater.cli.user;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.node.config.TextFile;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;

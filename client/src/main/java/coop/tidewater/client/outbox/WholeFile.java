@@ -1,4 +1,4 @@
-package coop.tidewater.cli.user;
+package coop.tidewater.client.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,0 +1,196 @@
+package coop.tidewater.client.outbox;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Reading;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * What a member asks of an {@link Outbox}.
+ *
+ * @param again the position of an equal action that the member knows of, after which one more is meant
+ * @param readPosition that of the read from which the operation was worked out, or 0
+ */
+public record Intention(long account, SigningKey key, Operation operation, OptionalLong again, long readPosition) {
+    /** What a second, equal action would do. */
+    public enum Effect {
+        /** It does no harm, and an old receipt does not show that the first still holds. So a repeat signs anew. */
+        SETS,
+        /** Nothing can undo the first, so its receipt answers a repeat. */
+        LASTS,
+        /** It may do harm, and only the member knows whether it is meant. So a repeat is refused. */
+        ADDS
+    }
+
+    public static Intention of(long account, SigningKey key, Operation operation) {
+        return new Intention(account, key, operation, OptionalLong.empty(), 0);
+    }
+
+    /** The same once more. This is as safe to repeat, since the action at that position is then no longer the last. */
+    public Intention againAfter(long position) {
+        return new Intention(account, key, operation, OptionalLong.of(position), readPosition);
+    }
+
+    public Intention workedOutAt(long position) {
+        return new Intention(account, key, operation, again, position);
+    }
+
+    public static Effect effectOf(Operation operation) {
+        return switch (operation) {
+            case Operation.Vote _,
+                    Operation.AddKey _,
+                    Operation.RotateKey _,
+                    Operation.Recover _,
+                    Operation.Collect _,
+                    Operation.Invite _,
+                    Operation.Join _,
+                    Operation.Leave _,
+                    Operation.Expel _,
+                    Operation.SetRole _,
+                    Operation.SetFrozen _,
+                    Operation.Approve _,
+                    Operation.WithdrawApproval _,
+                    Operation.Move _,
+                    Operation.SetPublicAddress _ -> Effect.SETS;
+            case Operation.Enrol _, Operation.Erase _, Operation.Enact _, Operation.DismissSteward _ -> Effect.LASTS;
+            default -> Effect.ADDS;
+        };
+    }
+
+    /** Whether the folder keeps such an action for good. */
+    public static boolean isRemembered(Operation operation) {
+        return effectOf(operation) == Effect.ADDS || operation instanceof Operation.Enrol;
+    }
+
+    public static boolean asksFor(Action action, Operation operation) {
+        return Arrays.equals(essenceOf(action.operation()), essenceOf(operation));
+    }
+
+    /** Without what differs each time that the same is asked for. Files are named by it, so it must never change. */
+    static byte[] essenceOf(Operation operation) {
+        var out = new Encoder();
+        Operation meant = switch (operation) {
+            case Operation.Publish post
+            when !post.isBare() ->
+                Operation.Publish.unsalted(
+                        post.space(), Arrays.copyOfRange(post.body(), Post.SALT_BYTES, post.body().length));
+            case Operation.Erase erase -> new Operation.Erase(erase.post());
+            case Operation.Propose(Change.Upgrade upgrade) ->
+                new Operation.Propose(new Change.Upgrade(upgrade.version(), 0));
+            default -> operation;
+        };
+        meant.encode(out);
+        return out.toBytes();
+    }
+
+    Effect effect() {
+        return effectOf(operation);
+    }
+
+    boolean isRemembered() {
+        return isRemembered(operation);
+    }
+
+    /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */
+    boolean isMetBy(Action action) {
+        return asksFor(action, operation) && (hasTheKeyOf(action) || (action.signer() == account && isRemembered()));
+    }
+
+    boolean hasTheKeyOf(Action action) {
+        return action.signer() == account && action.key().equals(key.publicKey());
+    }
+
+    boolean knowsOf(Sent earlier) {
+        return again.equals(OptionalLong.of(earlier.receipt().position()));
+    }
+
+    /**
+     * Whether what it asks for is so now. An old receipt does not show that, since somebody may have undone it. What no read shows,
+     * such as an approval of a closed proposal, does not hold.
+     */
+    boolean holds(LedgerClient client) {
+        return switch (operation) {
+            case Operation.Vote(long ward, Motion motion) -> hasAccess(client, ward, access -> holds(motion, access));
+            case Operation.Recover(long ward, NewKey next) ->
+                hasAccess(client, ward, access -> holds(new Motion.KeepOnly(next.key()), access));
+            case Operation.AddKey(NewKey added) ->
+                hasAccess(client, account, access -> access.keys().contains(added.key()));
+            case Operation.RotateKey(NewKey next) ->
+                hasAccess(
+                        client,
+                        account,
+                        access -> access.keys().contains(next.key())
+                                && !access.keys().contains(key.publicKey()));
+            case Operation.Join join -> shows(client, new Query.OfAccount(account), own -> own.isIn(join.space()));
+            case Operation.Leave leave -> shows(client, new Query.OfAccount(account), own -> !own.isIn(leave.space()));
+            case Operation.Invite invite ->
+                shows(client, new Query.OfAccount(invite.member()), member -> member.isIn(invite.space()));
+            case Operation.Expel expel ->
+                !expel.bans()
+                        && shows(
+                                client,
+                                new Query.OfAccount(expel.member()),
+                                member -> member.roleIn(expel.space()).isEmpty())
+                        && shows(
+                                client,
+                                new Query.OfSpace(expel.space()),
+                                space -> space.listingOf(expel.member()).isEmpty());
+            case Operation.SetRole set ->
+                shows(
+                        client,
+                        new Query.OfAccount(set.member()),
+                        member -> member.roleIn(set.space()).equals(Optional.of(set.role())));
+            default -> false;
+        };
+    }
+
+    private static boolean holds(Motion motion, Access access) {
+        return switch (motion) {
+            case Motion.Halt _, Motion.Withdraw _ -> false;
+            case Motion.Grant(Mandate granted) ->
+                access.mandate(granted.name())
+                        .filter(found -> hasSameTerms(found, granted))
+                        .isPresent();
+            case Motion.Cancel(String name) -> access.mandate(name).isEmpty();
+            default -> {
+                Access after = access.carrying(motion);
+                yield after.keys().equals(access.keys()) && after.board().equals(access.board());
+            }
+        };
+    }
+
+    /** It may have been drawn on. */
+    private static boolean hasSameTerms(Mandate found, Mandate granted) {
+        return found instanceof Mandate.Monthly one && granted instanceof Mandate.Monthly other
+                ? one.recipient() == other.recipient() && one.amount() == other.amount()
+                : found instanceof Mandate.ForRun first
+                        && granted instanceof Mandate.ForRun second
+                        && first.run().equals(second.run());
+    }
+
+    private static boolean hasAccess(LedgerClient client, long number, Predicate<Access> test) {
+        Reading<Account> now = client.readNewest(new Query.OfAccount(number)).join();
+        return now.value()
+                .map(found -> found.accessAt(now.block().timeMillis()))
+                .filter(test)
+                .isPresent();
+    }
+
+    private static <T> boolean shows(LedgerClient client, Query<T> query, Predicate<T> test) {
+        return client.readNewest(query).join().value().filter(test).isPresent();
+    }
+}

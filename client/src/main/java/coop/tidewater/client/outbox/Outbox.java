@@ -1,0 +1,228 @@
+package coop.tidewater.client.outbox;
+
+import coop.tidewater.client.Fate;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.Member;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Receipt;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+
+/**
+ * Signs and sends a member's actions, and keeps each in a folder from before it is sent. Nothing tells the repeat of a payment from a
+ * new, equal one, so it does not guess: while an equal one is done, or may yet be, it signs no second. Unlike the rest of the client, it blocks.
+ *
+ * {@snippet :
+ * var outbox = new Outbox(client, Path.of("till"));
+ * Sent sent = outbox.perform(Intention.of(account, key, new Operation.Transfer(bob, 25)));
+ * book(sent.receipt());
+ * outbox.close(sent);
+ * }
+ */
+public final class Outbox {
+    private static final String POSITION = "position";
+
+    private final LedgerClient client;
+    private final OutboxFolder folder;
+
+    /** The client's reads will not go back behind what this folder has seen. */
+    public Outbox(LedgerClient client, Path path) throws IOException {
+        this.client = client;
+        this.folder = new OutboxFolder(path, client.verifier().network());
+        client.haveSeen(folder.update(POSITION, seen -> seen));
+    }
+
+    public OutboxFolder folder() {
+        return folder;
+    }
+
+    /** For before anything proved is shown or saved, since the program may be killed at any moment. */
+    public void keepPosition() throws IOException {
+        folder.update(POSITION, seen -> Math.max(seen, client.position()));
+    }
+
+    /** Gives the first of them. Another program may have signed with the ledger's next number, and not have its receipt yet. */
+    public long reserveNumbers(long account, SigningKey key, int count) throws IOException {
+        long free = client.member(account, key).join().nextNumber();
+        return folder.update("next-number-of-" + account, taken -> Math.max(taken, free) + count) - count;
+    }
+
+    /**
+     * Gives the action that answers the intent, whatever its outcome. It stays pending until {@link #close}.
+     *
+     * @throws OutboxException if there is none
+     */
+    public Sent perform(Intention intent) throws IOException {
+        while (true) {
+            List<Action> equal = pendingFor(intent);
+            var spent = new ArrayList<Action>();
+            for (Action earlier : equal) {
+                Optional<Sent> success = settle(earlier, intent);
+                if (intent.isRemembered()) {
+                    folder.close(earlier, success);
+                } else if (success.isEmpty()) {
+                    spent.add(earlier);
+                } else if (!intent.knowsOf(success.get())) {
+                    return success.get();
+                }
+            }
+            Optional<Sent> last = folder.lastDone(intent.account(), intent.operation());
+            if (intent.effect() == Intention.Effect.LASTS && last.isPresent() && !intent.knowsOf(last.get())) {
+                // A receipt is saved with the rosters of its time, which come with a node's answer.
+                return settle(last.get().action(), intent).orElseThrow();
+            }
+            requireNewAfter(last, intent);
+            Action action;
+            try {
+                action = sign(intent);
+            } catch (CompletionException e) {
+                boolean isKeyGone =
+                        e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
+                return doneAlready(isKeyGone ? spent : List.of(), intent).orElseThrow(() -> e);
+            }
+            if (folder.keepAfter(equal, last, action, intent::isMetBy)) {
+                return sendInPlaceOf(spent, action, intent);
+            }
+        }
+    }
+
+    /** Signs nothing. Gives an earlier action that has set what is asked for, if that still holds. */
+    public Optional<Sent> takeUp(Intention intent) throws IOException {
+        return doneAlready(pendingFor(intent), intent);
+    }
+
+    /** Sends nothing, not even an earlier action, and keeps the new one only when it is given to {@link #send}. */
+    public Action signOnly(Intention intent) throws IOException {
+        if (intent.isRemembered()) {
+            for (Action earlier : pendingFor(intent)) {
+                Fate fate = Fate.of(client, earlier);
+                if (fate instanceof Fate.Open) {
+                    throw new OutboxException(new OutboxException.StillOpen(earlier, fate));
+                }
+                folder.close(earlier, Sent.successOf(earlier, fate));
+            }
+            requireNewAfter(folder.lastDone(intent.account(), intent.operation()), intent);
+        }
+        return sign(intent);
+    }
+
+    /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
+    public Sent send(Action action) throws IOException {
+        boolean isEarlier = !folder.keep(action);
+        return new Sent(action, receiptIn(new Dispatch(client, action).send(), action), isEarlier);
+    }
+
+    /**
+     * The same for a caller that takes any final fate, and then removes the action itself.
+     *
+     * @param present the account's key now, which may have replaced the one that signed
+     */
+    public Fate deliver(Action action, PublicKey present) throws IOException {
+        folder.keep(action);
+        var dispatch = new Dispatch(client, action);
+        return action.key().equals(present) ? dispatch.send() : dispatch.lookOrSend();
+    }
+
+    /** The caller's very last step: if it is killed before, its repeat must find the action. */
+    public void close(Sent sent) throws IOException {
+        if (Intention.isRemembered(sent.action().operation())) {
+            folder.close(sent.action(), Optional.of(sent).filter(Sent::succeeded));
+        } else {
+            folder.remove(sent.action());
+        }
+    }
+
+    private List<Action> pendingFor(Intention intent) throws IOException {
+        return folder.pending(intent::isMetBy);
+    }
+
+    private Action sign(Intention intent) throws IOException {
+        long number = reserveNumbers(intent.account(), intent.key(), 1);
+        return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
+                .sign(intent.operation());
+    }
+
+    /** A call that has made an action cannot name it, so no repeat of that call passes here. */
+    private static void requireNewAfter(Optional<Sent> last, Intention intent) {
+        if (last.isPresent() && !intent.knowsOf(last.get())) {
+            throw new OutboxException(new OutboxException.DoneBefore(last.get()));
+        }
+        if (last.isEmpty() && intent.again().isPresent() && intent.isRemembered()) {
+            throw new OutboxException(
+                    new OutboxException.NothingToRepeat(intent.again().getAsLong()));
+        }
+    }
+
+    private Sent sendInPlaceOf(List<Action> spent, Action own, Intention intent) throws IOException {
+        var sent = new Sent(own, receiptIn(new Dispatch(client, own).send(), own), false);
+        Sent answer = sent.succeeded() ? sent : doneAlready(spent, intent).orElse(sent);
+        for (Action action : Stream.concat(Stream.of(own), spent.stream()).toList()) {
+            if (!action.id().equals(answer.action().id())) {
+                folder.remove(action);
+            }
+        }
+        return answer;
+    }
+
+    private Receipt receiptIn(Fate fate, Action action) throws IOException {
+        if (fate instanceof Fate.Applied(Receipt receipt)) {
+            return receipt;
+        }
+        folder.close(action, Optional.empty());
+        throw new OutboxException(new OutboxException.NeverApplied(action, fate));
+    }
+
+    /** Sends it, if it is still open. Empty if it is proved to be of no account any more. */
+    private Optional<Sent> settle(Action earlier, Intention intent) {
+        if (intent.effect() != Intention.Effect.SETS) {
+            return Sent.successOf(earlier, fateOf(earlier, intent));
+        }
+        boolean isClosed = new Dispatch(client, earlier).isClosed();
+        if (intent.operation() instanceof Operation.Vote(long _, Motion.Grant(Mandate.Monthly _))) {
+            // The caller's check that this month is unpaid is void if it did not see the earlier grant.
+            Optional<Sent> unseen = Sent.successOf(
+                            earlier, isClosed ? Fate.of(client, earlier) : fateOf(earlier, intent))
+                    .filter(grant -> grant.receipt().position() > intent.readPosition());
+            if (unseen.isPresent() && !intent.holds(client)) {
+                throw new OutboxException(new OutboxException.VotedMeanwhile(unseen.get()));
+            }
+            return unseen;
+        }
+        // A node that lags may call it open, though it was done and has been undone. Only a collection cannot be.
+        return isClosed
+                ? Optional.empty()
+                : Sent.successOf(earlier, fateOf(earlier, intent))
+                        .filter(_ -> intent.operation() instanceof Operation.Collect);
+    }
+
+    private Fate fateOf(Action earlier, Intention intent) {
+        var dispatch = new Dispatch(client, earlier);
+        try {
+            return intent.again().isEmpty() && intent.hasTheKeyOf(earlier) ? dispatch.send() : dispatch.lookOrSend();
+        } catch (OutboxException | CompletionException e) {
+            throw new OutboxException(new OutboxException.EarlierUnknown(earlier), e);
+        }
+    }
+
+    /** For when the rules refuse a new action or its key, as they do if an earlier one has done the same. */
+    private Optional<Sent> doneAlready(List<Action> spent, Intention intent) {
+        if (spent.isEmpty() || !intent.holds(client)) {
+            return Optional.empty();
+        }
+        return spent.stream()
+                .flatMap(earlier -> Sent.successOf(earlier, Fate.of(client, earlier)).stream())
+                .findFirst();
+    }
+}

@@ -1,0 +1,222 @@
+package coop.tidewater.client.outbox;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The files of an {@link Outbox}, which any number of threads and programs may share.
+ *
+ * <pre>
+ * pending/ID.action          from before an action is sent until its fate is proved
+ * closed/ID.action           then, if it would do harm twice. No program can know that its answer was seen, so this stays for good
+ * closed/ACCOUNT-HASH.last   of equal actions, the last that was done, with its receipt
+ * seen/NETWORK/              how far the ledger has been seen, and the next number of each account
+ * </pre>
+ */
+public record OutboxFolder(Path path, Hash network) {
+    private static final String SUFFIX = ".action";
+    private static final String PENDING = "pending";
+    private static final String CLOSED = "closed";
+
+    public interface Step<T> {
+        T take() throws IOException;
+    }
+
+    /** For whatever looks and then writes: programs that use the folder at the same time take turns. */
+    public static <T> T inTurn(Path folder, Step<T> step) throws IOException {
+        Path file = Files.createDirectories(folder).resolve(".lock");
+        // The file's lock keeps other programs out, but not this one's other threads.
+        synchronized (OutboxFolder.class) {
+            try (var lock = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileLock _ = lock.lock()) {
+                return step.take();
+            }
+        }
+    }
+
+    /** A name in {@code pending/} that a message has given stays good when the file moves. */
+    public static Path follow(Path file) {
+        Path folder = file.toAbsolutePath().resolveSibling("");
+        if (Files.exists(file) || !(folder.endsWith(PENDING) || folder.endsWith(CLOSED))) {
+            return file;
+        }
+        Path moved = folder.resolveSibling(folder.endsWith(PENDING) ? CLOSED : PENDING)
+                .resolve(file.getFileName());
+        return Files.exists(moved) ? moved : file;
+    }
+
+    public Path fileOf(Action action) {
+        return follow(in(PENDING, action));
+    }
+
+    /** The newest first. Their programs may have failed, or may still be at work. */
+    public List<Action> pending(Predicate<Action> isMeant) throws IOException {
+        return inTurn(path, () -> pendingInTurn(isMeant));
+    }
+
+    private List<Action> pendingInTurn(Predicate<Action> isMeant) throws IOException {
+        var found = new ArrayList<Action>();
+        try (var files = Files.newDirectoryStream(Files.createDirectories(path.resolve(PENDING)), "[!.]*" + SUFFIX)) {
+            for (Path file : files) {
+                found.add(read(file, Action::of));
+            }
+        }
+        return found.stream()
+                .filter(isMeant)
+                .sorted(Comparator.comparingLong(Action::number).reversed())
+                .toList();
+    }
+
+    /** False if it was there already. */
+    boolean keep(Action action) throws IOException {
+        return inTurn(path, () -> keepInTurn(action));
+    }
+
+    private boolean keepInTurn(Action action) throws IOException {
+        boolean isNew = Files.notExists(fileOf(action));
+        if (isNew) {
+            writePending(action);
+        }
+        return isNew;
+    }
+
+    private void writePending(Action action) throws IOException {
+        WholeFile.write(in(PENDING, action), HexFormat.of().formatHex(action.bytes()) + "\n");
+    }
+
+    /**
+     * False, and nothing is kept, if another has kept or done an equal action since the caller looked.
+     *
+     * @param known the equal ones that it found pending
+     * @param last what it found {@linkplain #lastDone done last}
+     */
+    boolean keepAfter(List<Action> known, Optional<Sent> last, Action action, Predicate<Action> isEqual)
+            throws IOException {
+        return inTurn(path, () -> {
+            Set<Hash> ids = known.stream().map(Action::id).collect(Collectors.toSet());
+            return pendingInTurn(isEqual).stream().map(Action::id).allMatch(ids::contains)
+                    && positionOf(lastDone(action.signer(), action.operation())) == positionOf(last)
+                    && keepInTurn(action);
+        });
+    }
+
+    /** Of the closed actions of the account that ask for this. It reads one file, however many there are. */
+    Optional<Sent> lastDone(long account, Operation operation) throws IOException {
+        try {
+            return Optional.of(read(
+                    lastDoneFile(account, operation),
+                    bytes -> Decoder.whole(
+                            bytes, in -> new Sent(Action.of(in.bytes(Item.MAX_BYTES)), Receipt.decode(in), true))));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * For one whose fate is proved. It is noted before it moves, so whoever looks first among the pending finds it in one place or the other.
+     *
+     * @param success empty if it was not done, and never will be
+     */
+    void close(Action action, Optional<Sent> success) throws IOException {
+        inTurn(path, () -> {
+            if (positionOf(success) > positionOf(lastDone(action.signer(), action.operation()))) {
+                var out = new Encoder().bytes(action.bytes());
+                success.orElseThrow().receipt().encode(out);
+                WholeFile.write(
+                        lastDoneFile(action.signer(), action.operation()),
+                        "# Done at position " + positionOf(success) + ". Without this file a repeat does it again.\n"
+                                + HexFormat.of().formatHex(out.toBytes()) + "\n");
+            }
+            if (Files.exists(in(PENDING, action))) {
+                Files.createDirectories(path.resolve(CLOSED));
+                Files.move(in(PENDING, action), in(CLOSED, action), StandardCopyOption.ATOMIC_MOVE);
+            }
+            return action;
+        });
+    }
+
+    /** For one whose block a rescue has given up. It is pending before it is no longer done, so nobody finds it in neither place. */
+    void reopen(Sent lost) throws IOException {
+        Action action = lost.action();
+        inTurn(path, () -> {
+            if (lastDone(action.signer(), action.operation())
+                    .filter(last -> last.receipt()
+                            .block()
+                            .header()
+                            .equals(lost.receipt().block().header()))
+                    .isPresent()) {
+                writePending(action);
+                Files.delete(lastDoneFile(action.signer(), action.operation()));
+            }
+            return action;
+        });
+    }
+
+    /** For one whose fate is proved, if a second would do no harm. */
+    public void remove(Action action) throws IOException {
+        inTurn(path, () -> Files.deleteIfExists(in(PENDING, action)));
+    }
+
+    /** Changes a number that is remembered from one program to the next, and gives its new value. */
+    long update(String name, LongUnaryOperator change) throws IOException {
+        Path file = seen(name);
+        return inTurn(path, () -> {
+            long before =
+                    Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+            long after = change.applyAsLong(before);
+            if (after != before) {
+                WholeFile.write(file, after + "\n");
+            }
+            return after;
+        });
+    }
+
+    private Path seen(String name) {
+        return path.resolve("seen").resolve(network.toString()).resolve(name);
+    }
+
+    private Path in(String folder, Action action) {
+        return path.resolve(folder).resolve(action.id().toString().substring(0, 16) + SUFFIX);
+    }
+
+    private Path lastDoneFile(long account, Operation operation) {
+        Hash asked = Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(operation)));
+        return path.resolve(CLOSED).resolve(account + "-" + asked + ".last");
+    }
+
+    private static long positionOf(Optional<Sent> done) {
+        return done.map(found -> found.receipt().position()).orElse(-1L);
+    }
+
+    private static <T> T read(Path file, Function<byte[], T> decode) throws IOException {
+        try {
+            return decode.apply(HexFormat.of().parseHex(Files.readString(file).replaceAll("#.*|\\s", "")));
+        } catch (IllegalArgumentException | MalformedException e) {
+            throw new IOException(file + " is damaged: " + e.getMessage(), e);
+        }
+    }
+}

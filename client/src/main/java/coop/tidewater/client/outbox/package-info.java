@@ -1,0 +1,11 @@
+/**
+ * Sends a member's actions so that a repeat does nothing twice, wherever the program was killed. Start at {@link Outbox}.
+ *
+ * <pre>
+ * Intention        what is asked for, when an action is equal to it, and what a second would do
+ * Dispatch         takes one signed action to a proved end
+ * OutboxFolder     the files, written by WholeFile
+ * Sent             the answer; OutboxException says why there is none
+ * </pre>
+ */
+package coop.tidewater.client.outbox;

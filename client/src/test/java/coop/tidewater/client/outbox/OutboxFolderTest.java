@@ -1,0 +1,81 @@
+package coop.tidewater.client.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.BlsSecretKey;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Inclusion;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutboxFolderTest {
+    @Test
+    void ofEqualActionsThatAreSignedTogetherOneIsKeptAndItIsNotForgotten(@TempDir Path path) throws Exception {
+        var folder = new OutboxFolder(path, Hash.ZERO);
+        SigningKey key = SigningKey.generate();
+        var block = new CertifiedHeader(
+                new BlockHeader(
+                        1, 0, 0, 50, 50, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, Optional.empty()),
+                new Certificate(
+                        BitSet.valueOf(new long[] {1}), BlsSecretKey.generate().sign(Hash.ZERO)));
+        var numbers = new AtomicLong();
+        var together = new CyclicBarrier(2);
+        try (var commands = Executors.newFixedThreadPool(2)) {
+            for (int round = 1; round <= 50; round++) {
+                var payment = new Operation.Transfer(1, round);
+                Callable<Optional<Action>> keep = () -> {
+                    Action action = Action.sign(Hash.ZERO, 0, key, numbers.getAndIncrement(), payment);
+                    together.await();
+                    return keepFirst(folder, action) ? Optional.of(action) : Optional.empty();
+                };
+                List<Action> kept = commands.invokeAll(Collections.nCopies(2, keep)).stream()
+                        .flatMap(each -> each.resultNow().stream())
+                        .toList();
+                assertThat(kept).hasSize(1);
+                Action action = kept.getFirst();
+                var inclusion = new Inclusion(action.id(), round, Outcome.DONE, List.of());
+                folder.close(action, Optional.of(new Sent(action, new Receipt(inclusion, block), false)));
+                assertThat(folder.fileOf(action)).exists();
+                assertThat(folder.lastDone(0, payment).map(Sent::action).map(folder::fileOf))
+                        .contains(folder.fileOf(action));
+                // Nor does a command that looked before it was kept get to keep a second.
+                assertThat(keepFirst(folder, Action.sign(Hash.ZERO, 0, key, numbers.getAndIncrement(), payment)))
+                        .isFalse();
+            }
+        }
+    }
+
+    private static boolean keepFirst(OutboxFolder folder, Action action) throws IOException {
+        return folder.keepAfter(
+                List.of(), Optional.empty(), action, each -> Intention.asksFor(each, action.operation()));
+    }
+
+    @Test
+    void anUpgradeThatIsProposedAgainIsEqualThoughItsTimeHasMoved() {
+        Action first = Action.sign(
+                Hash.ZERO, 0, SigningKey.generate(), 0, new Operation.Propose(new Change.Upgrade(2, 1_000)));
+        assertThat(Intention.asksFor(first, new Operation.Propose(new Change.Upgrade(2, 2_000))))
+                .isTrue();
+        assertThat(Intention.asksFor(first, new Operation.Propose(new Change.Upgrade(3, 1_000))))
+                .isFalse();
+    }
+}
