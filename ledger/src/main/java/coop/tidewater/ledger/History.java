@@ -138,20 +138,29 @@ final class History {
 
     /** Up to the epoch of the block after this one. */
     Lineage lineageAfter(BlockHeader block) {
+        return lineageUpTo(block.nextEpoch());
+    }
+
+    /** The same for a snapshot, with the last changes that lead to it, which are not on the disk yet. */
+    Lineage lineageAfter(BlockHeader snapshot, List<EpochChange> unsaved) {
+        return lineageUpTo(snapshot.nextEpoch() - unsaved.size()).thenTrusting(unsaved);
+    }
+
+    private Lineage lineageUpTo(long epoch) {
         Lineage known = lineage;
-        int lacking = Math.clamp(block.nextEpoch() - known.id().number(), 0, Integer.MAX_VALUE);
+        int lacking = Math.clamp(epoch - known.id().number(), 0, Integer.MAX_VALUE);
         if (lacking > 0) {
             try {
                 known = known.thenTrusting(epochChanges(known.id().number(), lacking));
             } catch (UnprovedException broken) {
                 throw StoreException.damaged(String.valueOf(broken.getMessage()));
             }
-            if (known.id().number() < block.nextEpoch()) {
-                throw StoreException.damaged("the roster of epoch " + block.nextEpoch() + " is missing");
+            if (known.id().number() < epoch) {
+                throw StoreException.damaged("the roster of epoch " + epoch + " is missing");
             }
             lineage = known;
         }
-        return known.upTo(block.nextEpoch());
+        return known.upTo(epoch);
     }
 
     List<EpochChange> epochChanges(long fromEpoch, int maxCount) {

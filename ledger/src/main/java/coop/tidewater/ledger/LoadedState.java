@@ -6,12 +6,14 @@ import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.roster.Committee;
 import java.util.Optional;
 
 /** A state that is loaded and checked, with the parts that carry it forward. */
 record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpointer archivist, Backfill backfill) {
     /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
-    static Optional<LoadedState> open(Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence) {
+    static Optional<LoadedState> open(
+            Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Committee next) {
         State state;
         try {
             state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount());
@@ -25,12 +27,7 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
                 checkpoint.anchor().header().height());
         return Optional.of(new LoadedState(
                 state,
-                new BlockMaker(
-                        genesis,
-                        state,
-                        vault.history()
-                                .lineageAfter(checkpoint.anchor().header())
-                                .newest()),
+                new BlockMaker(genesis, state, next),
                 index,
                 new Checkpointer(checkpoint, state, vault, index, cadence),
                 new Backfill(state, vault.disk())));
