@@ -82,6 +82,10 @@ test("a whole `number` means the same as its `bigint`", async () => {
   assert.equal(new PaymentRun("Wages", [{ recipient: 1, amount: 300 } as never]).rows[0]?.amount, 300n);
 });
 
+test("a query can be handed to `map`, which passes more arguments", () => {
+  assert.deepEqual([7n].map(queries.account)[0]?.question, { kind: "account", number: 7n });
+});
+
 test("a run has no row or batch past its end", () => {
   assert.throws(() => run.payment(0n, 1), /whole number from 0 to 0/);
   assert.throws(() => run.batch(1), /whole number from 0 to 0/);
