@@ -1,5 +1,8 @@
 package coop.tidewater.node.fuzz;
 
+import coop.tidewater.ledger.shards.Cell;
+import coop.tidewater.ledger.shards.Stripe;
+import coop.tidewater.ledger.archive.PostExcerpt;
 import static coop.tidewater.node.fuzz.Specimens.GENESIS;
 import static coop.tidewater.node.fuzz.Specimens.NETWORK;
 import static coop.tidewater.node.fuzz.Specimens.bytesOf;
@@ -221,6 +224,8 @@ enum FuzzTarget {
         unlessRejected(() -> canonical(input, Post::decode, Post::encode));
         unlessRejected(() -> canonical(input, PostPage::decode, PostPage::encode));
         unlessRejected(() -> canonical(input, PostExcerpt::decode, PostExcerpt::encode));
+        unlessRejected(() -> canonical(input, Stripe::decode, Stripe::encode));
+        unlessRejected(() -> Specimens.STRIPE.stripe().has(canonical(input, Cell::decode, Cell::encode)));
         unlessRejected(() -> canonical(input, Governance::decode, Governance::encode));
         unlessRejected(() -> canonical(input, Anchor::decode, Anchor::encode));
         unlessRejected(() -> canonical(input, Genesis::decode, Genesis::encode));

@@ -1,0 +1,124 @@
+package coop.tidewater.ledger.shards;
+
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+/**
+ * A systematic Reed-Solomon code for one row of cells: any {@code dataShards} of them give all.
+ *
+ * <p>The cells are values of one polynomial, whose degree is below the power of two that holds the data. The data stand at the first points,
+ * zeros fill the rest of that power, and the parity follows. Encoding is the additive Fourier transform of Lin, Chung and Han. Rebuilding is
+ * Lagrange's formula, so a test of the one against the other checks both.
+ */
+final class ErasureCode {
+    /** One step of a transform, on a run of {@code 2 * half} points. */
+    private record Butterfly(int start, int half, Symbols.Factor twiddle) {}
+
+    private final int dataShards;
+    private final int shards;
+    private final int transformSize;
+
+    /** From coefficients to values, for each run of {@code transformSize} points that has been needed. */
+    private final Map<Integer, List<Butterfly>> transforms = new HashMap<>();
+
+    ErasureCode(int dataShards, int shards) {
+        this.dataShards = dataShards;
+        this.shards = shards;
+        this.transformSize = Integer.highestOneBit(2 * dataShards - 1);
+    }
+
+    /** The data cells, followed by their parity. */
+    List<byte[]> encode(List<byte[]> data) {
+        Symbols[] coefficients = coefficientsOf(data);
+        var row = new ArrayList<>(data);
+        while (row.size() < shards) {
+            Arrays.stream(valuesFrom(pointOf(row.size()), coefficients))
+                    .limit(shards - row.size())
+                    .map(Symbols::bytes)
+                    .forEach(row::add);
+        }
+        return row;
+    }
+
+    private Symbols[] coefficientsOf(List<byte[]> data) {
+        var work = new Symbols[transformSize];
+        Arrays.setAll(work, point -> point < dataShards ? Symbols.of(data.get(point)) : new Symbols());
+        for (Butterfly step : transformAt(0).reversed()) {
+            for (int low = step.start; low < step.start + step.half; low++) {
+                work[low + step.half].add(work[low]);
+                work[low].addProduct(work[low + step.half], step.twiddle);
+            }
+        }
+        return work;
+    }
+
+    private Symbols[] valuesFrom(int firstPoint, Symbols[] coefficients) {
+        Symbols[] work = Arrays.stream(coefficients).map(Symbols::copy).toArray(Symbols[]::new);
+        for (Butterfly step : transformAt(firstPoint)) {
+            for (int low = step.start; low < step.start + step.half; low++) {
+                work[low].addProduct(work[low + step.half], step.twiddle);
+                work[low + step.half].add(work[low]);
+            }
+        }
+        return work;
+    }
+
+    /** It leaves out the steps that lead only to points beyond the last shard's. */
+    private List<Butterfly> transformAt(int firstPoint) {
+        return transforms.computeIfAbsent(firstPoint, _ -> {
+            var steps = new ArrayList<Butterfly>();
+            int wanted = Math.min(transformSize, pointOf(shards) - firstPoint);
+            for (int half = transformSize / 2; half > 0; half /= 2) {
+                for (int start = 0; start < wanted; start += 2 * half) {
+                    steps.add(new Butterfly(start, half, new Symbols.Factor(vanishingBelow(half, firstPoint + start))));
+                }
+            }
+            return steps;
+        });
+    }
+
+    /** The value, at a point, of the polynomial that is 0 at all points below {@code bound} and 1 there. */
+    private static int vanishingBelow(int bound, int point) {
+        return point < bound
+                ? 0
+                : GaloisField.exp(IntStream.range(0, bound)
+                        .map(root -> GaloisField.log(point ^ root) - GaloisField.log(bound ^ root))
+                        .sum());
+    }
+
+    /** @return the cell of any shard, from exactly {@code dataShards} cells of its row */
+    IntFunction<byte[]> rebuildFrom(Map<Integer, byte[]> cells) {
+        List<Integer> held = List.copyOf(cells.keySet());
+        List<Symbols> values = held.stream().map(shard -> Symbols.of(Objects.requireNonNull(cells.get(shard)))).toList();
+        int[] points = IntStream.concat(held.stream().mapToInt(this::pointOf), IntStream.range(dataShards, transformSize)).toArray();
+        int[] logDenominators = Arrays.stream(points, 0, dataShards).map(point -> logOfDistances(point, points)).toArray();
+        return shard -> Objects.requireNonNullElseGet(cells.get(shard), () -> {
+            int wanted = pointOf(shard);
+            int logOfAll = logOfDistances(wanted, points);
+            var sum = new Symbols();
+            for (int known = 0; known < dataShards; known++) {
+                int logWeight = logOfAll - GaloisField.log(wanted ^ points[known]) - logDenominators[known];
+                sum.addProduct(values.get(known), new Symbols.Factor(GaloisField.exp(logWeight)));
+            }
+            return sum.bytes();
+        });
+    }
+
+    /** Of the product of a point's differences from the others. */
+    private static int logOfDistances(int point, int[] points) {
+        int sum = 0;
+        for (int other : points) {
+            sum += other == point ? 0 : GaloisField.log(point ^ other);
+        }
+        return sum;
+    }
+
+    private int pointOf(int shard) {
+        return shard < dataShards ? shard : shard - dataShards + transformSize;
+    }
+}

@@ -1,0 +1,36 @@
+package coop.tidewater.ledger.shards;
+
+import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.crypto.Hash;
+import java.util.List;
+/** What one seat keeps of a {@link Stripe}: a cell of each row, and the path from their root to the stripe's. */
+public final class Shard {
+    private final int index;
+    private final List<byte[]> cells;
+    private final List<Hash> path;
+    private final MerkleTree tree;
+
+    Shard(int index, List<byte[]> cells, List<Hash> path) {
+        this.index = index;
+        this.cells = cells;
+        this.path = path;
+        this.tree = MerkleTree.of(cells.stream().map(Merkle::leafHash).toList());
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public Cell cell(int row) {
+        return new Cell(index, row, cells.get(row), tree.path(row), path);
+    }
+
+    Hash root() {
+        return tree.root();
+    }
+
+    List<Hash> path() {
+        return path;
+    }
+}

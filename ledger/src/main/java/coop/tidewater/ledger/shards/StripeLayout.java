@@ -1,0 +1,42 @@
+package coop.tidewater.ledger.shards;
+
+import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+/**
+ * How so many bytes are spread over so many shards. The first {@code dataShards} hold the bytes themselves, end to end, and zeros after them.
+ * So a short read needs only one holder. The cells at the same place in every shard make a row.
+ */
+public record StripeLayout(int shards, int dataShards, int bytes) {
+    static final int ROW_LEVELS = 8;
+    static final int SHARD_LEVELS = Integer.SIZE - Integer.numberOfLeadingZeros(Roster.MAX_SEATS - 1);
+    public static final int MAX_ROWS = 1 << ROW_LEVELS;
+
+    public StripeLayout {
+        MalformedException.require(0 < dataShards && dataShards <= shards && shards <= Roster.MAX_SEATS, "a stripe has too few shards or too many");
+        MalformedException.require(0 < bytes && bytes <= (long) dataShards * MAX_ROWS * Cell.BYTES, "a stripe is empty, or has shards of over 1 MiB");
+    }
+
+    /** A shard for each seat. The honest seats of any supermajority can rebuild it, even without a sixteenth of them. */
+    public static StripeLayout forSeats(int seats, int bytes) {
+        int honestHolders = 2 * Roster.supermajority(seats) - seats;
+        return new StripeLayout(seats, honestHolders - honestHolders / 16, bytes);
+    }
+
+    public int rows() {
+        return Math.ceilDiv(bytes, dataShards * Cell.BYTES);
+    }
+
+    public int shardBytes() {
+        return rows() * Cell.BYTES;
+    }
+
+    static StripeLayout decode(Decoder in) {
+        return new StripeLayout(in.varint(Roster.MAX_SEATS), in.varint(Roster.MAX_SEATS), in.varint(Integer.MAX_VALUE));
+    }
+
+    void encode(Encoder out) {
+        out.varint(shards).varint(dataShards).varint(bytes);
+    }
+}

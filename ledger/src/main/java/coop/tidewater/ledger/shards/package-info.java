@@ -1,0 +1,10 @@
+/**
+ * Bytes spread over the seats, so that the honest ones of any supermajority can rebuild those. No node stores its history this way yet (journal 535).
+ *
+ * <pre>
+ * The code   ErasureCode, which computes on Symbols in a GaloisField
+ * Writing    StripeEncoder gives a Stripe, which commits to every Shard, in a StripeLayout
+ * Reading    a StripeReader takes Cells from anyone, checks each, and gives the bytes
+ * </pre>
+ */
+package coop.tidewater.ledger.shards;
