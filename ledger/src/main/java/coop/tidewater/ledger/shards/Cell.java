@@ -1,10 +1,11 @@
 package coop.tidewater.ledger.shards;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.crypto.Hash;
 import java.util.List;
+
 /** The smallest part of a {@link Stripe} that can be checked, with its paths to the root. */
 public record Cell(int shard, int row, byte[] bytes, List<Hash> pathInShard, List<Hash> pathOfShard) {
     public static final int BYTES = 4096;

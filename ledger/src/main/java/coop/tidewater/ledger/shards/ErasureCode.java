@@ -1,13 +1,14 @@
 package coop.tidewater.ledger.shards;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
+
 /**
  * A systematic Reed-Solomon code for one row of cells: any {@code dataShards} of them give all.
  *
@@ -94,9 +95,15 @@ final class ErasureCode {
     /** @return the cell of any shard, from exactly {@code dataShards} cells of its row */
     IntFunction<byte[]> rebuildFrom(Map<Integer, byte[]> cells) {
         List<Integer> held = List.copyOf(cells.keySet());
-        List<Symbols> values = held.stream().map(shard -> Symbols.of(Objects.requireNonNull(cells.get(shard)))).toList();
-        int[] points = IntStream.concat(held.stream().mapToInt(this::pointOf), IntStream.range(dataShards, transformSize)).toArray();
-        int[] logDenominators = Arrays.stream(points, 0, dataShards).map(point -> logOfDistances(point, points)).toArray();
+        List<Symbols> values = held.stream()
+                .map(shard -> Symbols.of(Objects.requireNonNull(cells.get(shard))))
+                .toList();
+        int[] points = IntStream.concat(
+                        held.stream().mapToInt(this::pointOf), IntStream.range(dataShards, transformSize))
+                .toArray();
+        int[] logDenominators = Arrays.stream(points, 0, dataShards)
+                .map(point -> logOfDistances(point, points))
+                .toArray();
         return shard -> Objects.requireNonNullElseGet(cells.get(shard), () -> {
             int wanted = pointOf(shard);
             int logOfAll = logOfDistances(wanted, points);

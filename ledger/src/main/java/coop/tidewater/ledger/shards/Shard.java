@@ -1,9 +1,10 @@
 package coop.tidewater.ledger.shards;
 
-import coop.tidewater.protocol.crypto.MerkleTree;
-import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.crypto.MerkleTree;
 import java.util.List;
+
 /** What one seat keeps of a {@link Stripe}: a cell of each row, and the path from their root to the stripe's. */
 public final class Shard {
     private final int index;

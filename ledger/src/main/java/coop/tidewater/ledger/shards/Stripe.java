@@ -1,10 +1,11 @@
 package coop.tidewater.ledger.shards;
 
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.crypto.Merkle;
-import coop.tidewater.protocol.crypto.Hash;
 import java.util.List;
+
 /**
  * All that is needed to check a cell. The root does not fix the layout, so whatever vouches for a stripe must cover both.
  *

@@ -1,11 +1,12 @@
 package coop.tidewater.ledger.shards;
 
-import coop.tidewater.protocol.crypto.MerkleTree;
-import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.Hash;
-import java.util.stream.IntStream;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.crypto.MerkleTree;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /** Every seat encodes the same bytes, and so trusts no other's coding. It goes row by row, and keeps only hashes of the shards that are not wanted. */
 public final class StripeEncoder {
     public record Encoded(Stripe stripe, List<Shard> shards) {}
@@ -29,11 +30,14 @@ public final class StripeEncoder {
                 kept[place][row] = cells.get(wanted.get(place));
             }
         }
-        var tree = MerkleTree.of(Arrays.stream(hashes).map(shard -> MerkleTree.of(List.of(shard)).root()).toList());
+        var tree = MerkleTree.of(Arrays.stream(hashes)
+                .map(shard -> MerkleTree.of(List.of(shard)).root())
+                .toList());
         return new Encoded(
                 new Stripe(layout, tree.root()),
                 IntStream.range(0, wanted.size())
-                        .mapToObj(place -> new Shard(wanted.get(place), List.of(kept[place]), tree.path(wanted.get(place))))
+                        .mapToObj(place ->
+                                new Shard(wanted.get(place), List.of(kept[place]), tree.path(wanted.get(place))))
                         .toList());
     }
 

@@ -1,9 +1,10 @@
 package coop.tidewater.ledger.shards;
 
-import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+
 /**
  * How so many bytes are spread over so many shards. The first {@code dataShards} hold the bytes themselves, end to end, and zeros after them.
  * So a short read needs only one holder. The cells at the same place in every shard make a row.
@@ -14,8 +15,12 @@ public record StripeLayout(int shards, int dataShards, int bytes) {
     public static final int MAX_ROWS = 1 << ROW_LEVELS;
 
     public StripeLayout {
-        MalformedException.require(0 < dataShards && dataShards <= shards && shards <= Roster.MAX_SEATS, "a stripe has too few shards or too many");
-        MalformedException.require(0 < bytes && bytes <= (long) dataShards * MAX_ROWS * Cell.BYTES, "a stripe is empty, or has shards of over 1 MiB");
+        MalformedException.require(
+                0 < dataShards && dataShards <= shards && shards <= Roster.MAX_SEATS,
+                "a stripe has too few shards or too many");
+        MalformedException.require(
+                0 < bytes && bytes <= (long) dataShards * MAX_ROWS * Cell.BYTES,
+                "a stripe is empty, or has shards of over 1 MiB");
     }
 
     /** A shard for each seat. The honest seats of any supermajority can rebuild it, even without a sixteenth of them. */

@@ -2,14 +2,15 @@ package coop.tidewater.ledger.shards;
 
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.protocol.proof.UnprovedException;
-import java.util.function.IntFunction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.IntFunction;
+
 /**
  * Gathers a range of a stripe's bytes from cells that anyone may send, in any order. It needs either the data cells that hold the range, or
  * enough others of their rows. Each cell is checked by itself, so a forged one costs its hash, and never a search among subsets.
@@ -46,7 +47,9 @@ public final class StripeReader {
         this.offset = Objects.checkFromIndexSize(offset, length, layout.bytes());
         this.length = length;
         for (int cell = offset / Cell.BYTES; cell < Math.ceilDiv(offset + length, Cell.BYTES); cell++) {
-            rows.computeIfAbsent(cell % layout.rows(), _ -> new Row(new ArrayList<>(), new HashMap<>())).wanted.add(cell / layout.rows());
+            rows.computeIfAbsent(cell % layout.rows(), _ -> new Row(new ArrayList<>(), new HashMap<>()))
+                    .wanted
+                    .add(cell / layout.rows());
         }
     }
 
@@ -54,7 +57,10 @@ public final class StripeReader {
     public List<Need> needs() {
         return rows.entrySet().stream()
                 .filter(row -> !isComplete(row.getValue()))
-                .map(row -> new Need(row.getKey(), row.getValue().lacking(), layout.dataShards() - row.getValue().held.size()))
+                .map(row -> new Need(
+                        row.getKey(),
+                        row.getValue().lacking(),
+                        layout.dataShards() - row.getValue().held.size()))
                 .toList();
     }
 
@@ -88,7 +94,12 @@ public final class StripeReader {
             for (int shard : row.wanted) {
                 int start = (shard * layout.rows() + number) * Cell.BYTES - offset;
                 int skipped = Math.max(0, -start);
-                System.arraycopy(cells.apply(shard), skipped, bytes, start + skipped, Math.min(Cell.BYTES, length - start) - skipped);
+                System.arraycopy(
+                        cells.apply(shard),
+                        skipped,
+                        bytes,
+                        start + skipped,
+                        Math.min(Cell.BYTES, length - start) - skipped);
             }
         });
         return bytes;

@@ -1,9 +1,10 @@
 package coop.tidewater.ledger.shards;
 
-import java.nio.LongBuffer;
-import java.nio.ByteOrder;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
+
 /**
  * A cell's bytes as 2,048 elements of the field. Its first 256 bytes are their lowest bits, the next 256 their second bits, and so on.
  * To multiply them all by one element then takes only exclusive ors of whole planes, and no table.

@@ -1,12 +1,14 @@
 package coop.tidewater.ledger.shards;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import java.lang.management.ManagementFactory;
-import java.util.Random;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** One thread's processor time for coding history, hashes included. Run it with {@code mvn test -pl ledger -am -Dtest=StripeBenchmark}. */
 class StripeBenchmark {
     private static final int MAX_STRIPE_BYTES = 32 << 20;
@@ -22,8 +24,16 @@ class StripeBenchmark {
         List<Shard> parity = encoded.shards().reversed().subList(0, dataShards);
 
         report(seats, "encoding", bytes.length, () -> StripeEncoder.encode(stripe.layout(), bytes, List.of(0)));
-        report(seats, "encoding", 1, () -> StripeEncoder.encode(StripeLayout.forSeats(seats, 1), new byte[1], List.of(0)));
-        report(seats, "reading from the holder", Cell.BYTES, () -> read(stripe, Cell.BYTES, encoded.shards().subList(0, 1)));
+        report(
+                seats,
+                "encoding",
+                1,
+                () -> StripeEncoder.encode(StripeLayout.forSeats(seats, 1), new byte[1], List.of(0)));
+        report(
+                seats,
+                "reading from the holder",
+                Cell.BYTES,
+                () -> read(stripe, Cell.BYTES, encoded.shards().subList(0, 1)));
         report(seats, "reading from parity", Cell.BYTES, () -> read(stripe, Cell.BYTES, parity));
         report(seats, "reading from parity", bytes.length, () -> read(stripe, bytes.length, parity));
         assertThat(Arrays.mismatch(read(stripe, bytes.length, parity), bytes)).isNegative();

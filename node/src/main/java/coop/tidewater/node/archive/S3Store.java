@@ -57,7 +57,10 @@ public final class S3Store implements ArchiveStore {
         S3ClientBuilder builder = S3Client.builder()
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(MAX_CONNECTIONS)
-                        .socketTimeout(PATIENCE))
+                        .socketTimeout(PATIENCE)
+                        .expectContinueEnabled(false))
+                // To ask leave before each write costs a round trip, and not every service or proxy answers.
+                .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
                 .overrideConfiguration(all -> all.apiCallAttemptTimeout(patienceFor.apply(0)))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);

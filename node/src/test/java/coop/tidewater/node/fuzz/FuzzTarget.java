@@ -1,8 +1,5 @@
 package coop.tidewater.node.fuzz;
 
-import coop.tidewater.ledger.shards.Cell;
-import coop.tidewater.ledger.shards.Stripe;
-import coop.tidewater.ledger.archive.PostExcerpt;
 import static coop.tidewater.node.fuzz.Specimens.GENESIS;
 import static coop.tidewater.node.fuzz.Specimens.NETWORK;
 import static coop.tidewater.node.fuzz.Specimens.bytesOf;
@@ -12,6 +9,8 @@ import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.RosterChain;
 import coop.tidewater.ledger.archive.PostExcerpt;
+import coop.tidewater.ledger.shards.Cell;
+import coop.tidewater.ledger.shards.Stripe;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.node.api.JsonFuzzing;
 import coop.tidewater.node.log.LogFuzzing;

@@ -1,14 +1,14 @@
 package coop.tidewater.node.fuzz;
 
-import coop.tidewater.ledger.archive.PostExcerpt;
-import coop.tidewater.ledger.shards.StripeLayout;
-import coop.tidewater.ledger.shards.StripeEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.PostExcerpt;
+import coop.tidewater.ledger.shards.StripeEncoder;
+import coop.tidewater.ledger.shards.StripeLayout;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.ledger.store.MemoryStore;
@@ -65,7 +65,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Valid inputs for the fuzzer to start from: the protocol's vectors, and what a small ledger gives. */
 final class Specimens {
-    static final StripeEncoder.Encoded STRIPE = StripeEncoder.encode(StripeLayout.forSeats(4, 10_000), new byte[10_000], List.of(3));
+    static final StripeEncoder.Encoded STRIPE =
+            StripeEncoder.encode(StripeLayout.forSeats(4, 10_000), new byte[10_000], List.of(3));
     private static final JsonNode VECTORS = JsonMapper.shared().readTree(Path.of("../docs/vectors.json"));
     private static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
     private static final BlsSignature NO_SIGNATURE = BlsSignature.of(new byte[BlsSignature.BYTES]);
@@ -220,7 +221,14 @@ final class Specimens {
                 LEDGER.read(new Query.OfPost(0)).proof().leaves().getFirst().record(), Post::decode);
         PostPage page = PostPage.EMPTY.with(new TreeMap<>(Map.of(0L, post)));
         return Stream.concat(
-                leaves, Stream.of(bytesOf(page::encode), bytesOf(new PostExcerpt(post, new byte[20], List.of(Hash.ZERO))::encode), bytesOf(STRIPE.stripe()::encode), bytesOf(STRIPE.shards().getFirst().cell(1)::encode), bytesOf(LEDGER.certified()::encode), GENESIS.bytes()));
+                leaves,
+                Stream.of(
+                        bytesOf(page::encode),
+                        bytesOf(new PostExcerpt(post, new byte[20], List.of(Hash.ZERO))::encode),
+                        bytesOf(STRIPE.stripe()::encode),
+                        bytesOf(STRIPE.shards().getFirst().cell(1)::encode),
+                        bytesOf(LEDGER.certified()::encode),
+                        GENESIS.bytes()));
     }
 
     static byte[] bytesOf(Consumer<Encoder> encode) {
