@@ -177,6 +177,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 - [575](575-one-reader-for-sheets.md) One reader for sheets, accounts that survive a spreadsheet, and a reference for each row
 - [576](576-names-stay-with-their-coop.md) Members' names stay with their co-op at a founding
+- [577](577-one-outbox.md) One outbox in the Java library: requests, lists that have grown, and a folder after a rescue
 - [555](555-what-has-a-name-happens-once.md) What has a name happens once: folded names, requests, one account for a key, and named months
 - [556](556-what-outlives-a-phone.md) Mandates and offices belong to accounts
 - [470](470-one-vote-for-keys-guardians-and-officers.md) One kind of vote for keys, guardians and officers

@@ -143,7 +143,7 @@ class SheetsTest {
     void twoTreasurersOnTwoMachinesPayARunOnce() throws Exception {
         int rows = 900;
         write("wages.csv", "account,credits\n" + "1-95,1\n".repeat(rows));
-        Terminal terminal = copyWalletTo("other");
+        Terminal terminal = copyWalletTo("other", "alice");
         CompletableFuture<Terminal.Result> other =
                 CompletableFuture.supplyAsync(() -> terminal.run("other", "pay @wages.csv --as alice"));
 
@@ -156,12 +156,12 @@ class SheetsTest {
                         RunFolder.of(network.wallet(), "wages.csv").resultsFile());
     }
 
-    /** Only the network and Alice's key. */
-    private Terminal copyWalletTo(String name) throws IOException {
+    /** Only the network and one key. */
+    private Terminal copyWalletTo(String name, String keyName) throws IOException {
         var other = new Wallet(network.folder.resolve(name));
         other.save(network.wallet().network());
-        Wallet.Key alice = network.wallet().key("alice");
-        other.link(alice, alice.account().orElseThrow());
+        Wallet.Key key = network.wallet().key(keyName);
+        other.link(key, key.account().orElseThrow());
         return new Terminal(network.folder);
     }
 
@@ -192,7 +192,8 @@ class SheetsTest {
         network.succeeds("pay carol 7 --as alice");
         killOnceReceiptsExceed(100_000);
 
-        Terminal.Result elsewhere = copyWalletTo("other").run("other", "pay @big.csv --as alice --timeout 300");
+        Terminal.Result elsewhere =
+                copyWalletTo("other", "alice").run("other", "pay @big.csv --as alice --timeout 300");
         assertThat(elsewhere.output()).contains("begun before", "90,000 of 90,000 rows done");
         assertThat(Files.readAllLines(network.folder.resolve("other/runs/big.csv/results.csv")).stream()
                         .map(line -> line.split(",", -1)[4])
@@ -241,6 +242,65 @@ class SheetsTest {
         String account = Files.readAllLines(run.resultsFile()).getLast().split(",", -1)[1];
         assertThat(network.succeeds("account " + account))
                 .contains(keys.getLast().substring(0, 64));
+    }
+
+    @Test
+    void aListThatHasGrownOpensNoSecondAccountsFromAnyFolder() throws IOException {
+        List<String> codes = Stream.generate(
+                        () -> NewKey.forEnrolment(SigningKey.generate()).code() + "\n")
+                .limit(3)
+                .toList();
+        write("list.csv", "code\n" + codes.get(0));
+        network.succeeds("enrol @list.csv --as steward");
+        write("list.csv", "code\n" + codes.get(0) + codes.get(1));
+        assertThat(network.succeeds("enrol @list.csv --as steward --run second"))
+                .contains("2 of 2 rows done (1 had an account");
+        write("list.csv", "code\n" + String.join("", codes));
+        assertThat(copyWalletTo("other", "steward").succeeds("other", "enrol @list.csv --as steward"))
+                .contains("3 of 3 rows done (2 had an account");
+        List<String> accounts = accountsIn("other/runs/list.csv");
+        assertThat(accounts).hasSize(3).doesNotHaveDuplicates();
+        assertThat(accountsIn("net/runs/list.csv")).isEqualTo(accounts.subList(0, 1));
+        assertThat(accountsIn("net/runs/second")).isEqualTo(accounts.subList(0, 2));
+    }
+
+    private List<String> accountsIn(String run) throws IOException {
+        return Files.readAllLines(network.folder.resolve(run).resolve("results.csv")).stream()
+                .skip(1)
+                .map(line -> line.split(",", -1)[1])
+                .toList();
+    }
+
+    /** Safari signs with a random nonce, so it shows another code at each reload. */
+    @Test
+    void twoCodesOfOneKeyOpenOneAccount() {
+        List<String> accounts = Stream.of(
+                        "1e4f2bcddc5a709c039cedf7138fa03f0ea14251d1dde2350cfee20afb6b770b87798f7b15849dc793043d87468d695dc04e"
+                                + "3e90ac69cafb831481833b4f1e9b12b8c81e70f71834bbc8196311911e7f0aca6c900660932e22a2159b30c5b006b9a81d97",
+                        "1e4f2bcddc5a709c039cedf7138fa03f0ea14251d1dde2350cfee20afb6b770b17fc9584334378acfea57b399f9f24e28091"
+                                + "88f369b800345ba11e0aceb44a6fc21d3cfeb3a7ec3bb3a2d670627517c0853577d5d93c19d6af80352bb8e58902791bb009")
+                .map(code -> network.succeeds("enrol " + code + " --as steward"))
+                .map(said -> Pattern.compile(" (\\d+-\\d\\d)\\b")
+                        .matcher(said)
+                        .results()
+                        .toList()
+                        .getLast()
+                        .group(1))
+                .toList();
+        assertThat(accounts.getLast()).isEqualTo(accounts.getFirst());
+        assertThat(network.fails("account " + AccountName.of(AccountName.parse(accounts.getFirst()) + 1)))
+                .contains("there is no account");
+    }
+
+    @Test
+    void aRunIsTheSameUnderAnotherSpellingOrWithReferencesAdded() throws IOException {
+        write("wages.csv", "account,credits\n1-95,10\n");
+        network.succeeds("pay @wages.csv --as alice --run Wages,May");
+        assertThat(copyWalletTo("other", "alice").fails("other", "pay @wages.csv --as alice --run wages,may"))
+                .contains("finished already");
+        write("wages.csv", "account,credits,reference\n1-95,10,INV-7\n");
+        assertThat(network.fails("pay @wages.csv --as alice --run WAGES,MAY")).contains("finished already");
+        assertThat(network.succeeds("balance bob")).contains("1,010 credits");
     }
 
     @Test

@@ -103,15 +103,20 @@ final class SmallNetwork implements AutoCloseable {
         return new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD);
     }
 
+    /** After {@link #close}. */
+    void startAll(Duration clockOffset) throws IOException {
+        var demo = new DemoNetwork(wallet(), clockOffset);
+        nodes.clear();
+        demo.resume(demo.genesis().orElseThrow(), Terminal.freePorts(4))
+                .forEach(each -> nodes.add(Node.start(NodeConfig.read(each.configFile()), false)));
+    }
+
     /** Starts all nodes again, with their clocks in the next month. */
     void skipToNextMonth() throws IOException {
         LocalDate today = LocalDate.now(ZoneOffset.UTC);
         long days = ChronoUnit.DAYS.between(today, today.plusMonths(1).withDayOfMonth(15));
-        var demo = new DemoNetwork(wallet(), Duration.ofDays(days));
         close();
-        nodes.clear();
-        demo.resume(demo.genesis().orElseThrow(), Terminal.freePorts(4))
-                .forEach(each -> nodes.add(Node.start(NodeConfig.read(each.configFile()), false)));
+        startAll(Duration.ofDays(days));
         while (!succeeds("balance bob --timeout 120 --accept-old").contains("days ahead")) {
             Thread.onSpinWait();
         }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Pays whatever is unpaid of a run. It keeps nothing: the ledger knows which batches are paid, and pays none twice. So any
@@ -60,13 +61,18 @@ public final class RunPayer {
     private final LedgerClient client;
     private final long payer;
     private final SigningKey key;
-    private final PaymentRun run;
+    private PaymentRun run;
 
     public RunPayer(LedgerClient client, long payer, SigningKey key, PaymentRun run) {
         this.client = client;
         this.payer = payer;
         this.key = key;
         this.run = run;
+    }
+
+    /** After {@link #check}, it is in the form in which the ledger has it. Its payments' ids depend on that. */
+    public PaymentRun run() {
+        return run;
     }
 
     /**
@@ -198,9 +204,21 @@ public final class RunPayer {
                 client.readNewest(new Query.OfRun(payer, run.id().name())).join();
         RunRecord record = known.value().orElseGet(() -> RunRecord.begun(payer, run.id()));
         if (!record.id().equals(run.id())) {
-            throw new RunRefusedException(Verdict.RUN_DIFFERS, 0, record, known.block());
+            run = asBegun(record.id())
+                    .orElseThrow(() -> new RunRefusedException(Verdict.RUN_DIFFERS, 0, record, known.block()));
         }
         return record;
+    }
+
+    /** It may have been begun under another spelling of its name, or by version 1, whose rows had no references. */
+    private Optional<PaymentRun> asBegun(RunId begun) {
+        List<Operation.Transfer> bare = run.rows().stream()
+                .map(row -> new Operation.Transfer(row.recipient(), row.amount()))
+                .toList();
+        return Stream.of(run.rows(), bare)
+                .map(rows -> new PaymentRun(begun.name(), rows))
+                .filter(form -> form.id().equals(begun))
+                .findFirst();
     }
 
     /** An old answer is safe, since the ledger has the last word on every batch. */

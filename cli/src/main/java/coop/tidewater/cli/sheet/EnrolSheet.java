@@ -12,10 +12,12 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -134,8 +136,28 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
         folder.begin(new RunPlan(subject, highestNumber, expiryMillis, Map.of()).text());
     }
 
+    /** The ledger would refuse these too, but a list that has grown would use up the steward's allowance for refusals. */
+    private Map<PublicKey, Long> enrolledByOtherRuns(RunFolder folder, RunSubject subject) throws IOException {
+        var accounts = new HashMap<PublicKey, Long>();
+        for (RunFolder other : folder.otherEnrolmentsBy(subject)) {
+            ReceiptLog.read(other.receiptsFile(), entry -> {
+                if (entry.action().operation() instanceof Operation.Enrol(NewKey member)) {
+                    entry.receipt().outcome().created().ifPresent(account -> accounts.put(member.key(), account));
+                }
+            });
+        }
+        return accounts;
+    }
+
     private RunResults resultsSoFar(RunFolder folder, RunPlan plan) throws IOException {
         var results = new RunResults(sheet);
+        Map<PublicKey, Long> known = enrolledByOtherRuns(folder, plan.subject());
+        for (int row = 0; row < sheet.rows().size(); row++) {
+            if (sheet.rows().get(row).operation() instanceof Operation.Enrol(NewKey member)
+                    && known.get(member.key()) instanceof Long account) {
+                results.enrolledBefore(row, account);
+            }
+        }
         ReceiptLog.read(folder.receiptsFile(), entry -> {
             if (entry.row() < sheet.rows().size() && plan.made(entry.action(), entry.row())) {
                 results.receipted(entry.row(), entry.receipt());

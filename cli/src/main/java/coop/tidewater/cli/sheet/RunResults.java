@@ -7,6 +7,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Receipt;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What has come of each row of a {@link Sheet} so far. */
 final class RunResults {
@@ -30,6 +32,9 @@ final class RunResults {
 
     /** The ledger shows it paid, but no node keeps its receipt any more. */
     private record PaidLongAgo() implements Result {}
+
+    /** Its key had an account before this run. */
+    private record EnrolledBefore(long account) implements Result {}
 
     private record Closed(Standing standing) implements Result {}
 
@@ -43,7 +48,17 @@ final class RunResults {
         this.results = new Result[sheet.rows().size()];
     }
 
+    void enrolledBefore(int row, long account) {
+        results[row] = new EnrolledBefore(account);
+        answered.set(row);
+        done.set(row);
+    }
+
     void receipted(int row, Receipt receipt) {
+        if (receipt.outcome().verdict() == Verdict.ALREADY_ENROLLED) {
+            enrolledBefore(row, receipt.outcome().created().orElseThrow());
+            return;
+        }
         results[row] = new Receipted(receipt.position(), receipt.outcome());
         answered.set(row);
         done.set(row, receipt.outcome().succeeded());
@@ -83,7 +98,10 @@ final class RunResults {
 
     String summary() {
         int notDone = answered.cardinality() - done.cardinality();
+        long before =
+                Stream.of(results).filter(EnrolledBefore.class::isInstance).count();
         return String.format(Locale.ROOT, "%,d of %,d rows done", done.cardinality(), results.length)
+                + (before == 0 ? "" : String.format(Locale.ROOT, " (%,d had an account already)", before))
                 + (notDone == 0 ? "" : String.format(Locale.ROOT, ", and %,d not", notDone));
     }
 
@@ -128,6 +146,7 @@ final class RunResults {
                 switch (result) {
                     case Receipted(long position, Outcome outcome) ->
                         List.of(Long.toString(position), Words.of(outcome));
+                    case EnrolledBefore _ -> List.of("", "done before");
                     case PaidLongAgo() -> List.of("", Words.of(Outcome.DONE));
                     case Closed(Standing standing)
                     when standing == Standing.EXPIRED -> List.of("", "NOT done, because the run has expired");
@@ -144,6 +163,9 @@ final class RunResults {
     }
 
     private static String createdAccount(Result result) {
+        if (result instanceof EnrolledBefore(long account)) {
+            return AccountName.inCell(account);
+        }
         return result instanceof Receipted receipted
                         && receipted.outcome().created().isPresent()
                 ? AccountName.inCell(receipted.outcome().created().getAsLong())

@@ -88,6 +88,8 @@ public record Intention(long account, SigningKey key, Operation operation, Optio
             when !post.isBare() ->
                 Operation.Publish.unsalted(
                         post.space(), Arrays.copyOfRange(post.body(), Post.SALT_BYTES, post.body().length));
+            // The ledger knows nothing of a request that was paid by a plain transfer, as all were in version 1.
+            case Operation.PayRequest request -> request.transfer();
             case Operation.Erase erase -> new Operation.Erase(erase.post());
             case Operation.Propose(Change.Upgrade upgrade) ->
                 new Operation.Propose(new Change.Upgrade(upgrade.version(), 0));

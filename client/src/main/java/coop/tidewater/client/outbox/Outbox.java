@@ -11,7 +11,9 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.PaidRequests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -151,7 +153,20 @@ public final class Outbox {
     private Action sign(Intention intent) throws IOException {
         long number = reserveNumbers(intent.account(), intent.key(), 1);
         return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
-                .sign(intent.operation());
+                .sign(operationFor(intent));
+    }
+
+    /** The ledger pays a request once, so one that is meant once more goes as a plain transfer. */
+    private Operation operationFor(Intention intent) {
+        if (intent.again().isPresent() && intent.operation() instanceof Operation.PayRequest request) {
+            PaidRequests paid = client.readNewest(new Query.OfAccount(intent.account()))
+                    .join()
+                    .value()
+                    .orElseThrow()
+                    .requests();
+            return paid.find(request).isPresent() || paid.mayHaveForgotten(request) ? request.transfer() : request;
+        }
+        return intent.operation();
     }
 
     /** A call that has made an action cannot name it, so no repeat of that call passes here. */
