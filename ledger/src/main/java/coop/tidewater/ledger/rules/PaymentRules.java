@@ -131,7 +131,7 @@ final class PaymentRules {
     private Verdict payMonth(long payer, Access access, Mandate.Monthly mandate, long month) {
         // Version 1 let an account have one payment under two spellings.
         if (access.monthlies()
-                .anyMatch(twin -> twin.nextMonth() == month + 1
+                .anyMatch(twin -> !twin.equals(mandate) && twin.nextMonth() == month + 1
                         && twin.isFor(mandate.name(), mandate.recipient(), mandate.amount()))) {
             return Verdict.ALREADY_PAID;
         }
