@@ -24,10 +24,12 @@ import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.wire.Decoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -147,16 +149,21 @@ public final class Founding implements AutoCloseable {
         }
         var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0, 0, archives);
         List<Coop> founded = coops();
-        var summary = new StateSummary(
-                write(Table.ACCOUNTS, accounts.size(), accounts::get),
-                write(Table.SPACES, spaces.size(), space -> spaces.get(space).bytes()),
-                posts.finish(),
-                write(Table.GOVERNANCE, 1, only -> governance.bytes()),
-                write(Table.COOPS, founded.size(), coop -> founded.get(coop).bytes()),
-                StateSummary.Extent.EMPTY,
-                StateSummary.Extent.EMPTY,
-                StateSummary.Extent.EMPTY,
-                0);
+        var written = Map.of(
+                StateTable.ACCOUNTS, write(Table.ACCOUNTS, accounts.size(), accounts::get),
+                StateTable.SPACES,
+                        write(
+                                Table.SPACES,
+                                spaces.size(),
+                                space -> spaces.get(space).bytes()),
+                StateTable.POSTS, posts.finish(),
+                StateTable.GOVERNANCE, write(Table.GOVERNANCE, 1, only -> governance.bytes()),
+                StateTable.COOPS,
+                        write(
+                                Table.COOPS,
+                                founded.size(),
+                                coop -> founded.get(coop).bytes()));
+        var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.Extent.EMPTY), 0);
         var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root());
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;

@@ -17,6 +17,7 @@ import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -128,14 +130,15 @@ final class NaiveState implements Records {
 
     Hash root() {
         return new StateSummary(
-                        extent(accountList),
-                        extent(spaceList),
-                        extent(postList),
-                        extent(List.of(governance)),
-                        extent(coopList),
-                        extent(pageList),
-                        extent(runList),
-                        extent(erasureList),
+                        List.of(
+                                extent(accountList),
+                                extent(spaceList),
+                                extent(postList),
+                                extent(List.of(governance)),
+                                extent(coopList),
+                                extent(pageList),
+                                extent(runList),
+                                extent(erasureList)),
                         governance.archives().released().volumes())
                 .root();
     }
@@ -147,28 +150,20 @@ final class NaiveState implements Records {
     }
 
     @Override
-    public Array<Account> accounts() {
-        return new ListArray<>(accountList);
-    }
-
-    @Override
-    public Array<Space> spaces() {
-        return new ListArray<>(spaceList);
-    }
-
-    @Override
-    public Array<Coop> coops() {
-        return new ListArray<>(coopList);
-    }
-
-    @Override
-    public Array<NumberPage> numberPages() {
-        return new ListArray<>(pageList);
-    }
-
-    @Override
-    public Array<RunRecord> runs() {
-        return new ListArray<>(runList);
+    @SuppressWarnings("unchecked") // Each list is of its table's records.
+    public <T extends StateRecord> Array<T> table(StateTable<T> table) {
+        Map<StateTable<?>, List<?>> lists = Map.of(
+                StateTable.ACCOUNTS,
+                accountList,
+                StateTable.SPACES,
+                spaceList,
+                StateTable.COOPS,
+                coopList,
+                StateTable.NUMBER_PAGES,
+                pageList,
+                StateTable.RUNS,
+                runList);
+        return new ListArray<>((List<T>) Objects.requireNonNull(lists.get(table)));
     }
 
     @Override

@@ -102,7 +102,7 @@ final class RandomHistory {
                         coop,
                         naive.governance(),
                         page -> naive.pageList.get((int) page),
-                        naive.runs()::get,
+                        LedgerRules.memoryFor(action, signer, naive.runs()::get),
                         town.nowMillis())
                 .obstacle()
                 .ifPresent(over -> passedOver.add(over.quota()));

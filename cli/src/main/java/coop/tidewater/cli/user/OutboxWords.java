@@ -1,11 +1,11 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.Fate;
-import coop.tidewater.client.outbox.Intention;
 import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.client.outbox.OutboxFolder;
 import coop.tidewater.client.outbox.Sent;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Kind.Retry;
 
 /** Says why a command has no receipt, and which command helps. */
 record OutboxWords(OutboxFolder folder) {
@@ -38,7 +38,7 @@ record OutboxWords(OutboxFolder folder) {
                         + "\nBy the newest answer, that mandate needs more votes, or has ended. Repeating the command checks the month again, and votes anew.";
             case OutboxException.Unanswered(Action action) ->
                 cause + "\nIt may still be done. To finish it, and get its receipt:" + sending(action)
-                        + (Intention.effectOf(action.operation()) == Intention.Effect.SETS
+                        + (action.operation().kind().retry() == Retry.SETS
                                 ? "\nRepeating the command may ask for it anew, even if somebody has undone it since."
                                 : "\nRepeating the command is safe too: it sends this same action again.");
             case OutboxException.NumberUsed(Action action) ->

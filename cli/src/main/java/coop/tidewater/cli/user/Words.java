@@ -221,11 +221,12 @@ public final class Words {
         }
         long number = outcome.created().getAsLong();
         return of(outcome) + ", as "
-                + switch (action.operation()) {
-                    case Operation.CreateSpace _ -> "space " + number;
-                    case Operation.Publish _ -> "post " + number;
-                    case Operation.Propose _ -> "proposal " + number;
-                    default -> "account " + AccountName.of(number);
+                + switch (action.operation().kind().creates()) {
+                    case SPACE -> "space " + number;
+                    case POST -> "post " + number;
+                    case PROPOSAL -> "proposal " + number;
+                    case ACCOUNT -> "account " + AccountName.of(number);
+                    case NOTHING -> "number " + number;
                 };
     }
 

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -26,16 +27,6 @@ import java.util.function.Predicate;
  * @param readPosition that of the read from which the operation was worked out, or 0
  */
 public record Intention(long account, SigningKey key, Operation operation, OptionalLong again, long readPosition) {
-    /** What a second, equal action would do. */
-    public enum Effect {
-        /** It does no harm, and an old receipt does not show that the first still holds. So a repeat signs anew. */
-        SETS,
-        /** Nothing can undo the first, so its receipt answers a repeat. */
-        LASTS,
-        /** It may do harm, and only the member knows whether it is meant. So a repeat is refused. */
-        ADDS
-    }
-
     public static Intention of(long account, SigningKey key, Operation operation) {
         return new Intention(account, key, operation, OptionalLong.empty(), 0);
     }
@@ -49,31 +40,9 @@ public record Intention(long account, SigningKey key, Operation operation, Optio
         return new Intention(account, key, operation, again, position);
     }
 
-    public static Effect effectOf(Operation operation) {
-        return switch (operation) {
-            case Operation.Vote _,
-                    Operation.AddKey _,
-                    Operation.RotateKey _,
-                    Operation.Recover _,
-                    Operation.Collect _,
-                    Operation.Invite _,
-                    Operation.Join _,
-                    Operation.Leave _,
-                    Operation.Expel _,
-                    Operation.SetRole _,
-                    Operation.SetFrozen _,
-                    Operation.Approve _,
-                    Operation.WithdrawApproval _,
-                    Operation.Move _,
-                    Operation.SetPublicAddress _ -> Effect.SETS;
-            case Operation.Enrol _, Operation.Erase _, Operation.Enact _, Operation.DismissSteward _ -> Effect.LASTS;
-            default -> Effect.ADDS;
-        };
-    }
-
     /** Whether the folder keeps such an action for good. */
     public static boolean isRemembered(Operation operation) {
-        return effectOf(operation) == Effect.ADDS || operation instanceof Operation.Enrol;
+        return operation.kind().retry() == Retry.ADDS || operation instanceof Operation.Enrol;
     }
 
     public static boolean asksFor(Action action, Operation operation) {
@@ -99,8 +68,8 @@ public record Intention(long account, SigningKey key, Operation operation, Optio
         return out.toBytes();
     }
 
-    Effect effect() {
-        return effectOf(operation);
+    Retry retry() {
+        return operation.kind().retry();
     }
 
     boolean isRemembered() {
@@ -165,7 +134,7 @@ public record Intention(long account, SigningKey key, Operation operation, Optio
             case Motion.Halt _, Motion.Withdraw _ -> false;
             case Motion.Grant(Mandate granted) ->
                 access.mandate(granted.name())
-                        .filter(found -> hasSameTerms(found, granted))
+                        .filter(found -> !found.held() && hasSameTerms(found, granted))
                         .isPresent();
             case Motion.Cancel(String name) -> access.mandate(name).isEmpty();
             default -> {

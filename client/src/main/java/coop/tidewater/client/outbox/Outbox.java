@@ -7,6 +7,7 @@ import coop.tidewater.client.Member;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -81,7 +82,7 @@ public final class Outbox {
                 }
             }
             Optional<Sent> last = folder.lastDone(intent.account(), intent.operation());
-            if (intent.effect() == Intention.Effect.LASTS && last.isPresent() && !intent.knowsOf(last.get())) {
+            if (intent.retry() == Retry.LASTS && last.isPresent() && !intent.knowsOf(last.get())) {
                 // A receipt is saved with the rosters of its time, which come with a node's answer.
                 return settle(last.get().action(), intent).orElseThrow();
             }
@@ -201,7 +202,7 @@ public final class Outbox {
 
     /** Sends it, if it is still open. Empty if it is proved to be of no account any more. */
     private Optional<Sent> settle(Action earlier, Intention intent) {
-        if (intent.effect() != Intention.Effect.SETS) {
+        if (intent.retry() != Retry.SETS) {
             return Sent.successOf(earlier, fateOf(earlier, intent));
         }
         boolean isClosed = new Dispatch(client, earlier).isClosed();

@@ -155,8 +155,7 @@ public final class LineArchive {
         return blocks.stream()
                 .flatMap(block -> BlockBody.of(block).leaves().stream())
                 .filter(leaf -> leaf.transaction() instanceof Action action
-                        && (action.operation() instanceof Operation.Enrol
-                                || action.operation() instanceof Operation.AppointSteward))
+                        && action.operation() instanceof Operation.OpensAccount)
                 .filter(leaf -> leaf.outcome().succeeded())
                 .flatMapToLong(leaf -> leaf.outcome().created().stream())
                 .findFirst()

@@ -71,7 +71,7 @@ final class PaymentRules {
         Verdict verdict = transfer(payer, request.transfer());
         if (verdict == Verdict.DONE) {
             Account paid = accounts.get(payer.number()).orElseThrow();
-            PaidRequests after = before.with(request, meter.hasMemoryToSpare(paid, Prices.REQUEST_BYTES));
+            PaidRequests after = before.with(request, meter.limitsOf(paid).canSpare(Prices.REQUEST_BYTES));
             accounts.set(payer.number(), paid.withRequests(after));
             meter.hold(payer.number(), Prices.of(after) - Prices.of(before));
         }
@@ -131,7 +131,8 @@ final class PaymentRules {
     private Verdict payMonth(long payer, Access access, Mandate.Monthly mandate, long month) {
         // Version 1 let an account have one payment under two spellings.
         if (access.monthlies()
-                .anyMatch(twin -> !twin.equals(mandate) && twin.nextMonth() == month + 1
+                .anyMatch(twin -> !twin.equals(mandate)
+                        && twin.nextMonth() == month + 1
                         && twin.isFor(mandate.name(), mandate.recipient(), mandate.amount()))) {
             return Verdict.ALREADY_PAID;
         }

@@ -10,21 +10,36 @@ import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateRecord;
+import coop.tidewater.protocol.state.StateTable;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /** The state as the rules see it: plain arrays of records, with no trees, layers or disks. */
 public interface Records {
-    Array<Account> accounts();
+    /** Any but the posts, the erasures and the governance, which have methods of their own. */
+    <T extends StateRecord> Array<T> table(StateTable<T> table);
 
-    Array<Space> spaces();
+    default Array<Account> accounts() {
+        return table(StateTable.ACCOUNTS);
+    }
 
-    Array<Coop> coops();
+    default Array<Space> spaces() {
+        return table(StateTable.SPACES);
+    }
 
-    Array<NumberPage> numberPages();
+    default Array<Coop> coops() {
+        return table(StateTable.COOPS);
+    }
 
-    Array<RunRecord> runs();
+    default Array<NumberPage> numberPages() {
+        return table(StateTable.NUMBER_PAGES);
+    }
+
+    default Array<RunRecord> runs() {
+        return table(StateTable.RUNS);
+    }
 
     /** The first account that this key opened, whatever keys that has now. */
     OptionalLong accountOpenedWith(PublicKey key);

@@ -31,7 +31,7 @@ record Chunk(Run records, List<Hash> laterLeaves) {
     }
 
     static Chunk decode(PieceId id, Decoder in) {
-        var records = new Run.Builder(HotTable.of(id.kind()).table);
+        var records = new Run.Builder(HotTable.of(id.kind()).table());
         long firstKey = HotTable.firstKeyOf(id.number()) + id.offset();
         for (int count = in.varint(HotTable.PIECE_RECORDS); records.size() < count; ) {
             records.add(firstKey + records.size(), in.bytes(Integer.MAX_VALUE));

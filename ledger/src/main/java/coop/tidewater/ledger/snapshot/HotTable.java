@@ -8,39 +8,45 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.state.StateTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table that a node must hold whole before it applies a block. Each of its pieces is a subtree of its tree. */
-enum HotTable {
-    ACCOUNTS(PieceId.Kind.ACCOUNTS, Table.ACCOUNTS),
-    SPACES(PieceId.Kind.SPACES, Table.SPACES),
-    GOVERNANCE(PieceId.Kind.GOVERNANCE, Table.GOVERNANCE),
-    COOPS(PieceId.Kind.COOPS, Table.COOPS),
-    NUMBER_PAGES(PieceId.Kind.NUMBER_PAGES, Table.NUMBER_PAGES),
-    RUNS(PieceId.Kind.RUNS, Table.RUNS),
-    ERASURES(PieceId.Kind.ERASURES, Table.ERASURES),
-    PAGE_ROOTS(PieceId.Kind.PAGE_ROOTS, Table.POST_PAGE_ROOTS),
+record HotTable(PieceId.Kind kind, Table table) {
+    static final List<HotTable> ALL = Stream.of(PieceId.Kind.values())
+            .filter(kind -> kind.table.isPresent())
+            .map(HotTable::of)
+            .toList();
+
+    static final HotTable PAGE_ROOTS = of(PieceId.Kind.PAGE_ROOTS);
     /** Only the whole pieces of released volumes. The manifest has the others' roots. */
-    VOLUME_ROOTS(PieceId.Kind.VOLUME_ROOTS, Table.VOLUME_ROOTS);
+    static final HotTable VOLUME_ROOTS = of(PieceId.Kind.VOLUME_ROOTS);
 
     /** So a piece of the pages' roots is a volume. */
     static final int PIECE_LEVEL = Post.VOLUME_LEVELS - Post.PAGE_LEVELS;
 
     static final int PIECE_RECORDS = 1 << PIECE_LEVEL;
 
-    final PieceId.Kind kind;
-    final Table table;
-
-    HotTable(PieceId.Kind kind, Table table) {
-        this.kind = kind;
-        this.table = table;
+    static {
+        List<Table> sent = ALL.stream().map(HotTable::table).toList();
+        if (!StateTable.ALL.stream()
+                .filter(StateTable::isInMemory)
+                .map(Table::of)
+                .allMatch(sent::contains)) {
+            throw new IllegalStateException("a table of the state has no kind of piece");
+        }
     }
 
     static HotTable of(PieceId.Kind kind) {
-        return Stream.of(values()).filter(hot -> hot.kind == kind).findFirst().orElseThrow();
+        return new HotTable(kind, kind.table.orElseThrow());
+    }
+
+    /** Whether its records are the roots of pages or of volumes. */
+    boolean isOfPosts() {
+        return table.contents().isEmpty();
     }
 
     static long firstKeyOf(long piece) {
@@ -48,23 +54,12 @@ enum HotTable {
     }
 
     StateSummary.Extent extentIn(StateSummary summary) {
-        return switch (this) {
-            case ACCOUNTS -> summary.accounts();
-            case SPACES -> summary.spaces();
-            case GOVERNANCE -> summary.governance();
-            case COOPS -> summary.coops();
-            case NUMBER_PAGES -> summary.numberPages();
-            case RUNS -> summary.runs();
-            case ERASURES -> summary.erasures();
-            case PAGE_ROOTS ->
-                new StateSummary.Extent(
-                        Math.ceilDiv(summary.posts().count(), PostPage.POSTS),
-                        summary.posts().root());
-            case VOLUME_ROOTS ->
-                new StateSummary.Extent(
-                        summary.releasedVolumes() - summary.releasedVolumes() % PIECE_RECORDS,
-                        summary.posts().root());
-        };
+        long roots = equals(PAGE_ROOTS)
+                ? Math.ceilDiv(summary.posts().count(), PostPage.POSTS)
+                : summary.releasedVolumes() - summary.releasedVolumes() % PIECE_RECORDS;
+        return table.contents()
+                .map(summary::extentOf)
+                .orElse(new StateSummary.Extent(roots, summary.posts().root()));
     }
 
     /** One chunk's worth of a piece's records. */
@@ -89,7 +84,7 @@ enum HotTable {
     /** A page's or a volume's root is its own leaf. A record of any other length gets a leaf that no true page has. */
     List<Hash> leavesOf(Run records) {
         return IntStream.range(0, records.size())
-                .mapToObj(i -> this != PAGE_ROOTS && this != VOLUME_ROOTS
+                .mapToObj(i -> !isOfPosts()
                         ? Merkle.leafHash(records.values(), records.start(i), records.length(i))
                         : records.length(i) == Hash.BYTES ? Hash.fromBytes(records.value(i)) : Hash.ZERO)
                 .toList();

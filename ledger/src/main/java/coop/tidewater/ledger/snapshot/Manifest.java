@@ -8,7 +8,7 @@ import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +25,7 @@ public final class Manifest {
     private final StateSummary summary;
 
     /** Those of the pages' roots begin with the first volume that is in no piece. */
-    private final Map<HotTable, List<Hash>> pieceRoots = new EnumMap<>(HotTable.class);
+    private final Map<HotTable, List<Hash>> pieceRoots = new LinkedHashMap<>();
 
     /** Empty in a peer's manifest. The store has them only as far as this node has dropped the volumes. */
     private final List<Hash> volumeRoots;
@@ -33,7 +33,7 @@ public final class Manifest {
     private Manifest(StateSummary summary, Function<HotTable, List<Hash>> rootsOf, List<Hash> volumeRoots) {
         this.summary = summary;
         this.volumeRoots = volumeRoots;
-        for (HotTable hot : HotTable.values()) {
+        for (HotTable hot : HotTable.ALL) {
             pieceRoots.put(hot, rootsOf.apply(hot));
         }
     }
@@ -45,14 +45,14 @@ public final class Manifest {
         int inPieces = Math.toIntExact(volumesInPieces(summary));
         return new Manifest(
                 summary,
-                hot -> switch (hot) {
+                hot -> switch (hot.kind()) {
                     case PAGE_ROOTS -> volumes.subList(inPieces, volumes.size());
                     case VOLUME_ROOTS ->
                         state.posts()
                                 .certifiedTree()
                                 .subtreeRoots(2 * HotTable.PIECE_LEVEL)
                                 .subList(0, inPieces / HotTable.PIECE_RECORDS);
-                    default -> state.certifiedRoots(hot.table, HotTable.PIECE_LEVEL);
+                    default -> state.certifiedRoots(hot.table().contents().orElseThrow(), HotTable.PIECE_LEVEL);
                 },
                 volumes);
     }
@@ -67,13 +67,12 @@ public final class Manifest {
 
     /** The counts fix the shape of each tree, so roots that lead to the certified one are the true ones. */
     boolean leadsTo(Hash stateRoot) {
-        return summary.root().equals(stateRoot) && Stream.of(HotTable.values()).allMatch(this::leadsToItsRoot);
+        return summary.root().equals(stateRoot) && HotTable.ALL.stream().allMatch(this::leadsToItsRoot);
     }
 
     private boolean leadsToItsRoot(HotTable hot) {
         StateSummary.Extent extent = hot.extentIn(summary);
-        boolean isOfPosts = hot == HotTable.PAGE_ROOTS || hot == HotTable.VOLUME_ROOTS;
-        List<Hash> roots = isOfPosts ? topOfPosts() : rootsOf(hot);
+        List<Hash> roots = hot.isOfPosts() ? topOfPosts() : rootsOf(hot);
         return firstListedOf(hot) + rootsOf(hot).size() == Math.ceilDiv(extent.count(), HotTable.PIECE_RECORDS)
                 && (roots.isEmpty() || MerkleTree.of(roots).root().equals(extent.root()));
     }
@@ -89,12 +88,12 @@ public final class Manifest {
     }
 
     private long firstListedOf(HotTable hot) {
-        return hot == HotTable.PAGE_ROOTS ? volumesInPieces(summary) : 0;
+        return hot.equals(HotTable.PAGE_ROOTS) ? volumesInPieces(summary) : 0;
     }
 
     /** The pages' roots in a released volume are no part of a snapshot. */
     private long firstPieceOf(HotTable hot) {
-        return hot == HotTable.PAGE_ROOTS ? summary.releasedVolumes() : 0;
+        return hot.equals(HotTable.PAGE_ROOTS) ? summary.releasedVolumes() : 0;
     }
 
     private long endPieceOf(HotTable hot) {
@@ -123,7 +122,7 @@ public final class Manifest {
 
     List<PieceId> piecesOf(HotTable hot) {
         return LongStream.range(firstPieceOf(hot), endPieceOf(hot))
-                .mapToObj(piece -> new PieceId(hot.kind, piece, rootOf(hot, piece)))
+                .mapToObj(piece -> new PieceId(hot.kind(), piece, rootOf(hot, piece)))
                 .toList();
     }
 
@@ -151,7 +150,7 @@ public final class Manifest {
         StateSummary summary = StateSummary.decode(in);
         return new Manifest(
                 summary,
-                hot -> hot == HotTable.VOLUME_ROOTS
+                hot -> hot.equals(HotTable.VOLUME_ROOTS)
                         ? Stream.generate(() -> Hash.decode(in))
                                 .limit(volumesInPieces(summary) / HotTable.PIECE_RECORDS)
                                 .toList()
@@ -163,7 +162,7 @@ public final class Manifest {
         var out = new Encoder();
         summary.encode(out);
         pieceRoots.forEach((hot, roots) -> {
-            if (hot == HotTable.VOLUME_ROOTS) {
+            if (hot.equals(HotTable.VOLUME_ROOTS)) {
                 roots.forEach(root -> root.encode(out));
             } else {
                 out.list(roots, Hash::encode);

@@ -1,11 +1,13 @@
 package coop.tidewater.ledger.snapshot;
 
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
 
 /**
  * Names a piece of a snapshot by its place and by the hash that it must have. So it can be checked by itself, and any
@@ -21,18 +23,29 @@ public record PieceId(Kind kind, long number, Hash root, int offset, int firstTe
     public enum Kind {
         /** The roots of all the pieces of the hot state. Its own root is the block's state root. */
         MANIFEST,
-        ACCOUNTS,
-        SPACES,
-        GOVERNANCE,
-        COOPS,
-        NUMBER_PAGES,
-        RUNS,
-        ERASURES,
-        PAGE_ROOTS,
+        ACCOUNTS(Table.ACCOUNTS),
+        SPACES(Table.SPACES),
+        GOVERNANCE(Table.GOVERNANCE),
+        COOPS(Table.COOPS),
+        NUMBER_PAGES(Table.NUMBER_PAGES),
+        RUNS(Table.RUNS),
+        ERASURES(Table.ERASURES),
+        PAGE_ROOTS(Table.POST_PAGE_ROOTS),
         /** The first posts of a page, with their bodies. Its offset says how many, since posts are only ever appended. */
         POSTS,
         /** The roots of 1,024 released volumes of posts. */
-        VOLUME_ROOTS
+        VOLUME_ROOTS(Table.VOLUME_ROOTS);
+
+        /** The one whose records such a piece has. */
+        final Optional<Table> table;
+
+        Kind() {
+            this.table = Optional.empty();
+        }
+
+        Kind(Table table) {
+            this.table = Optional.of(table);
+        }
     }
 
     public PieceId(Kind kind, long number, Hash root) {

@@ -107,14 +107,14 @@ public final class Restoration {
         manifest = offered;
         disk.drain();
         try (Store.View held = store.view()) {
-            for (HotTable hot : HotTable.values()) {
+            for (HotTable hot : HotTable.ALL) {
                 offered.piecesOf(hot).stream()
-                        .filter(piece -> !onDisk.filter(
-                                        _ -> hot != HotTable.VOLUME_ROOTS) // It may have kept those volumes whole.
+                        .filter(piece -> !onDisk.filter(_ ->
+                                        !hot.equals(HotTable.VOLUME_ROOTS)) // It may have kept those volumes whole.
                                 .map(known -> known.names(piece))
                                 .orElseGet(() -> offered.vouchesFor(piece, hot.leaves(held, piece.number(), 0))))
                         .forEach(unsought::add);
-                deleteFrom(held, hot.table, hot.extentIn(offered.summary()).count());
+                deleteFrom(held, hot.table(), hot.extentIn(offered.summary()).count());
             }
             deleteFrom(
                     held,

@@ -62,21 +62,16 @@ public final class SnapshotStore implements AutoCloseable {
     }
 
     private static Optional<byte[]> read(Snapshot snapshot, PieceId id) {
-        return switch (id.kind()) {
-            case MANIFEST ->
-                id.equals(PieceId.manifestOf(snapshot.block.header()))
-                        ? Optional.of(snapshot.manifest.bytes())
-                        : Optional.empty();
-            case ACCOUNTS, SPACES, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, ERASURES, PAGE_ROOTS ->
-                snapshot.manifest.names(id)
-                        ? Optional.of(Chunk.read(snapshot.view, id).bytes())
-                        : Optional.empty();
-            case VOLUME_ROOTS ->
-                snapshot.manifest.names(id)
-                        ? Optional.of(snapshot.manifest.volumesOf(id).bytes())
-                        : Optional.empty();
-            case POSTS -> Optional.empty();
-        };
+        if (id.equals(PieceId.manifestOf(snapshot.block.header()))) {
+            return Optional.of(snapshot.manifest.bytes());
+        }
+        if (id.kind().table.isEmpty() || !snapshot.manifest.names(id)) {
+            return Optional.empty();
+        }
+        Chunk chunk = id.kind() == PieceId.Kind.VOLUME_ROOTS
+                ? snapshot.manifest.volumesOf(id)
+                : Chunk.read(snapshot.view, id);
+        return Optional.of(chunk.bytes());
     }
 
     @Override

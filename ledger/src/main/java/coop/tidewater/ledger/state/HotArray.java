@@ -10,6 +10,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.wire.Decoder;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -103,9 +104,9 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     /** Readers' copies of long certified records, which would otherwise be decoded again for each action. */
     private final Map<Long, T> decodedLongRecords = new ConcurrentHashMap<>();
 
-    HotArray(Store store, Table table, Function<Decoder, T> decode) {
-        this.table = table;
-        this.decode = decode;
+    HotArray(Store store, StateTable<T> contents) {
+        this.table = Table.of(contents);
+        this.decode = contents.decoder();
         this.certified = new RecordCells(table);
         store.scan(table, records -> {
             if (records.size() > 0 && records.key(records.size() - 1) != certified.size() + records.size() - 1L) {

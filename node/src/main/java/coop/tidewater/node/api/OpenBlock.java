@@ -5,7 +5,9 @@ import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Kind;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Subject;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
@@ -151,15 +153,13 @@ final class OpenBlock {
         if (!(leaf.transaction() instanceof Action action) || !leaf.outcome().succeeded()) {
             return OptionalLong.empty();
         }
-        return switch (action.operation()) {
-            case Operation.CreateSpace _ -> leaf.outcome().created();
-            case Operation.Invite invite -> OptionalLong.of(invite.space());
-            case Operation.Join join -> OptionalLong.of(join.space());
-            case Operation.Leave leave -> OptionalLong.of(leave.space());
-            case Operation.SetRole set -> OptionalLong.of(set.space());
-            case Operation.Expel expel -> OptionalLong.of(expel.space());
-            case Operation.Publish post -> OptionalLong.of(post.space());
-            default -> OptionalLong.empty();
+        return switch (action.operation().subject(action.signer())) {
+            case Subject.ASpace(long space) -> OptionalLong.of(space);
+            case Subject.Created _
+            when action.operation().kind().creates() == Kind.Creates.SPACE ->
+                leaf.outcome().created();
+            case Subject.Created _, Subject.AnAccount _, Subject.Payees _, Subject.APost _, Subject.Federation _ ->
+                OptionalLong.empty();
         };
     }
 

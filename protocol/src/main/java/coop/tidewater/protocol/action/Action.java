@@ -147,18 +147,7 @@ public final class Action implements Transaction {
         var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
         return isFor(network)
                 && key.verifies(message(network, bareBytes, signedBytes), signature)
-                && provesPossession();
-    }
-
-    private boolean provesPossession() {
-        return switch (operation) {
-            case Operation.Enrol(NewKey newKey) -> newKey.isForEnrolment();
-            case Operation.AppointSteward(NewKey newKey) -> newKey.isForEnrolment();
-            case Operation.RotateKey(NewKey newKey) -> newKey.isForRotationOf(signer);
-            case Operation.AddKey(NewKey newKey) -> newKey.isForRotationOf(signer);
-            case Operation.Recover(long account, NewKey newKey) -> newKey.isForRotationOf(account);
-            default -> true;
-        };
+                && (!(operation instanceof Operation.WithNewKey bringing) || bringing.provesPossession(signer));
     }
 
     private static byte[] message(Hash network, byte[] content, int length) {

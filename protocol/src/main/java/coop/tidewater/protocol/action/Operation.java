@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Kind.Creates;
+import coop.tidewater.protocol.action.Kind.Funding;
+import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.proof.StateProof;
@@ -18,14 +21,16 @@ import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.MalformedException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
-/** What an action does. Accounts, spaces, posts and proposals are named by the numbers that they got when created. */
+/**
+ * What an action does. Each record states its {@link Kind} and its {@link Subject}, and the compiler then asks for its rule and its words.
+ * Accounts, spaces, posts and proposals are named by the numbers that they got when created.
+ */
 public sealed interface Operation {
     /** A movement of credits. Statements are made of these, so no rule may change a balance in any other way. */
     record Credit(long payer, long recipient, long amount, String reference) {
@@ -43,9 +48,65 @@ public sealed interface Operation {
         default long ward(long signer) {
             return signer;
         }
+
+        @Override
+        default Subject subject(long signer) {
+            return new Subject.AnAccount(ward(signer));
+        }
     }
 
-    void encode(Encoder out);
+    /** Its action's signature holds only if that of the new key does. */
+    sealed interface WithNewKey extends Operation {
+        NewKey newKey();
+
+        boolean provesPossession(long signer);
+    }
+
+    sealed interface BringsKey extends OfAccess, WithNewKey {
+        @Override
+        default boolean provesPossession(long signer) {
+            return newKey().isForRotationOf(ward(signer));
+        }
+    }
+
+    sealed interface OpensAccount extends WithNewKey {
+        @Override
+        default boolean provesPossession(long signer) {
+            return newKey().isForEnrolment();
+        }
+
+        @Override
+        default Subject subject(long signer) {
+            return Subject.CREATED;
+        }
+    }
+
+    sealed interface InSpace extends Operation {
+        long space();
+
+        @Override
+        default Subject subject(long signer) {
+            return new Subject.ASpace(space());
+        }
+    }
+
+    sealed interface OfFederation extends Operation {
+        @Override
+        default Subject subject(long signer) {
+            return Subject.FEDERATION;
+        }
+    }
+
+    Kind kind();
+
+    Subject subject(long signer);
+
+    /** All but the tag. */
+    void encodeFields(Encoder out);
+
+    default void encode(Encoder out) {
+        encodeFields(out.octet(kind().tag()));
+    }
 
     /** What it pays into an account, if it succeeds. */
     default Optional<Credit> credit(long signer) {
@@ -58,43 +119,51 @@ public sealed interface Operation {
     }
 
     static Operation decode(Decoder in) {
-        int kind = in.octet();
-        return switch (kind) {
-            case 1 -> new Transfer(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES));
-            case 2 -> new Enrol(NewKey.decode(in));
-            case 3 -> new RotateKey(NewKey.decode(in));
-            case 4 -> new CreateSpace(in.text(Space.MAX_NAME_BYTES), in.flag());
-            case 5 -> new Invite(in.varint(), in.varint());
-            case 6 -> new Join(in.varint());
-            case 7 -> new Leave(in.varint());
-            case 8 -> new SetRole(in.varint(), in.varint(), Role.decode(in));
-            case 9 -> Publish.decode(in);
-            case 10 -> Erase.decode(in);
-            case 11 -> new AppointSteward(NewKey.decode(in));
-            case 12 -> new Propose(Change.decode(in));
-            case 13 -> new Approve(in.varint(), Change.decode(in));
-            case 14 -> new Enact(in.varint(), Change.decode(in));
-            case 15 -> new DismissSteward(in.varint());
-            case 16 -> new SetFrozen(in.varint(), in.flag());
-            case 17 -> PayBatch.decode(in);
-            case 18 -> new SetPublicAddress(in.text(Governance.Operator.MAX_ADDRESS_BYTES));
-            case 34 -> new Expel(in.varint(), in.varint(), in.flag());
-            case 40 -> new LegacyAttest(Reach.decode(in));
-            case 41 -> new Attest(EpochId.decode(in), Reach.decode(in));
-            case 30 -> new AddKey(NewKey.decode(in));
-            case 31 -> new Vote(in.varint(), Motion.decode(in));
-            case 32 -> new Recover(in.varint(), NewKey.decode(in));
-            case 33 -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint());
-            case 35 -> new PayRequest(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES), in.varint());
-            case 36 -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint(), in.varint());
-            case 50 -> new WithdrawApproval(in.varint());
-            case 51 -> new Move(in.text(Seat.MAX_ADDRESS_BYTES));
-            default -> throw new MalformedException("there is no operation of kind " + kind);
-        };
+        return Kind.withTag(in.octet()).fields().apply(in);
+    }
+
+    static List<Kind> kinds() {
+        return List.of(
+                Transfer.KIND,
+                Enrol.KIND,
+                RotateKey.KIND,
+                CreateSpace.KIND,
+                Invite.KIND,
+                Join.KIND,
+                Leave.KIND,
+                SetRole.KIND,
+                Publish.KIND,
+                Erase.KIND,
+                AppointSteward.KIND,
+                Propose.KIND,
+                Approve.KIND,
+                Enact.KIND,
+                DismissSteward.KIND,
+                SetFrozen.KIND,
+                PayBatch.KIND,
+                SetPublicAddress.KIND,
+                AddKey.KIND,
+                Vote.KIND,
+                Recover.KIND,
+                Collect.KIND,
+                Expel.KIND,
+                PayRequest.KIND,
+                Collect.FOR_A_MONTH,
+                LegacyAttest.KIND,
+                Attest.KIND,
+                WithdrawApproval.KIND,
+                Move.KIND);
     }
 
     /** @param reference what it is for, or empty. Anyone can read it, and it can never be erased. */
     record Transfer(long recipient, long amount, String reference) implements Operation {
+        static final Kind KIND = new Kind(
+                1,
+                in -> new Transfer(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES)),
+                Funding.PAYMENT,
+                Retry.ADDS,
+                Creates.NOTHING);
+
         public static final int MAX_REFERENCE_BYTES = 64;
 
         public Transfer {
@@ -118,8 +187,18 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(1).varint(recipient).varint(amount).text(reference);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.AnAccount(recipient);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(recipient).varint(amount).text(reference);
         }
     }
 
@@ -130,6 +209,13 @@ public sealed interface Operation {
      * @param madeSecond when the request was made, by the ledger's clock; 0 if it does not say
      */
     record PayRequest(long recipient, long amount, String reference, long madeSecond) implements Operation {
+        static final Kind KIND = new Kind(
+                35,
+                in -> new PayRequest(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES), in.varint()),
+                Funding.PAYMENT,
+                Retry.LASTS,
+                Creates.NOTHING);
+
         public PayRequest {
             Transfer.requireTerms(amount, reference);
         }
@@ -144,37 +230,74 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(35).varint(recipient).varint(amount).text(reference).varint(madeSecond);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.AnAccount(recipient);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(recipient).varint(amount).text(reference).varint(madeSecond);
         }
     }
 
     /** A steward opens an account for a member of the steward's co-op. */
-    record Enrol(NewKey newKey) implements Operation {
+    record Enrol(NewKey newKey) implements OpensAccount {
+        static final Kind KIND =
+                new Kind(2, in -> new Enrol(NewKey.decode(in)), Funding.BUSINESS, Retry.LASTS, Creates.ACCOUNT);
+
         @Override
-        public void encode(Encoder out) {
-            newKey.encode(out.octet(2));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            newKey.encode(out);
         }
     }
 
     /** Replaces the key that signs. */
-    record RotateKey(NewKey newKey) implements OfAccess {
+    record RotateKey(NewKey newKey) implements BringsKey {
+        static final Kind KIND =
+                new Kind(3, in -> new RotateKey(NewKey.decode(in)), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            newKey.encode(out.octet(3));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            newKey.encode(out);
         }
     }
 
     /** Lets another device act for the signer's account. */
-    record AddKey(NewKey newKey) implements OfAccess {
+    record AddKey(NewKey newKey) implements BringsKey {
+        static final Kind KIND =
+                new Kind(30, in -> new AddKey(NewKey.decode(in)), Funding.PERSONAL, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            newKey.encode(out.octet(30));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            newKey.encode(out);
         }
     }
 
     /** One of an account's keys, or one of its guardians or officers, backs a motion. */
     record Vote(long account, Motion motion) implements OfAccess {
+        static final Kind KIND = new Kind(
+                31, in -> new Vote(in.varint(), Motion.decode(in)), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+
         public Vote {
             require(!(motion instanceof Motion.KeepOnly), "a vote for a key must prove possession of it");
         }
@@ -185,13 +308,21 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            motion.encode(out.octet(31).varint(account));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            motion.encode(out.varint(account));
         }
     }
 
     /** A vote to {@linkplain Motion.KeepOnly keep only} this key. */
-    record Recover(long account, NewKey newKey) implements OfAccess {
+    record Recover(long account, NewKey newKey) implements BringsKey {
+        static final Kind KIND = new Kind(
+                32, in -> new Recover(in.varint(), NewKey.decode(in)), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+
         public Motion motion() {
             return new Motion.KeepOnly(newKey.key());
         }
@@ -202,8 +333,13 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            newKey.encode(out.octet(32).varint(account));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            newKey.encode(out.varint(account));
         }
     }
 
@@ -214,6 +350,19 @@ public sealed interface Operation {
      * @param month as {@link coop.tidewater.protocol.access.Months} counts. Without one, it is that of the block in UTC
      */
     record Collect(long payer, String name, long recipient, long amount, OptionalLong month) implements Operation {
+        static final Kind KIND = new Kind(
+                33,
+                in -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint()),
+                Funding.PAYMENT,
+                Retry.SETS,
+                Creates.NOTHING);
+        static final Kind FOR_A_MONTH = new Kind(
+                36,
+                in -> new Collect(in.varint(), Mandate.decodeName(in), in.varint(), in.varint(), in.varint()),
+                Funding.PAYMENT,
+                Retry.SETS,
+                Creates.NOTHING);
+
         public Collect(long payer, String name, long recipient, long amount, long month) {
             this(payer, name, recipient, amount, OptionalLong.of(month));
         }
@@ -233,68 +382,139 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(month.isPresent() ? 36 : 33)
-                    .varint(payer)
-                    .text(name)
-                    .varint(recipient)
-                    .varint(amount);
+        public Kind kind() {
+            return month.isPresent() ? FOR_A_MONTH : KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.AnAccount(payer);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(payer).text(name).varint(recipient).varint(amount);
             month.ifPresent(out::varint);
         }
     }
 
     /** The signer becomes the admin. A space that is not open is joined by invitation. */
     record CreateSpace(String name, boolean open) implements Operation {
+        static final Kind KIND = new Kind(
+                4,
+                in -> new CreateSpace(in.text(Space.MAX_NAME_BYTES), in.flag()),
+                Funding.PERSONAL,
+                Retry.ADDS,
+                Creates.SPACE);
+
         public CreateSpace {
             Space.requireName(name);
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(4).text(name).flag(open);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return Subject.CREATED;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.text(name).flag(open);
         }
     }
 
     /** An admin or a moderator lets someone join. */
-    record Invite(long space, long member) implements Operation {
+    record Invite(long space, long member) implements InSpace {
+        static final Kind KIND =
+                new Kind(5, in -> new Invite(in.varint(), in.varint()), Funding.BUSINESS, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            out.octet(5).varint(space).varint(member);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(space).varint(member);
         }
     }
 
-    record Join(long space) implements Operation {
+    record Join(long space) implements InSpace {
+        static final Kind KIND =
+                new Kind(6, in -> new Join(in.varint()), Funding.PERSONAL, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            out.octet(6).varint(space);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(space);
         }
     }
 
     /** Leaves a space, or declines an invitation to it. */
-    record Leave(long space) implements Operation {
+    record Leave(long space) implements InSpace {
+        static final Kind KIND =
+                new Kind(7, in -> new Leave(in.varint()), Funding.PERSONAL, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            out.octet(7).varint(space);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(space);
         }
     }
 
     /** A moderator takes away somebody's role or invitation. It sets a ban, or else lifts any. */
-    record Expel(long space, long member, boolean bans) implements Operation {
+    record Expel(long space, long member, boolean bans) implements InSpace {
+        static final Kind KIND = new Kind(
+                34,
+                in -> new Expel(in.varint(), in.varint(), in.flag()),
+                Funding.PERSONAL,
+                Retry.SETS,
+                Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            out.octet(34).varint(space).varint(member).flag(bans);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(space).varint(member).flag(bans);
         }
     }
 
     /** An admin changes the role of someone who is in the space. So may a moderator, while the space has no admin. */
-    record SetRole(long space, long member, Role role) implements Operation {
+    record SetRole(long space, long member, Role role) implements InSpace {
+        static final Kind KIND = new Kind(
+                8,
+                in -> new SetRole(in.varint(), in.varint(), Role.decode(in)),
+                Funding.BUSINESS,
+                Retry.SETS,
+                Creates.NOTHING);
+
         public SetRole {
             require(role.isInSpace(), "the role to give is member, moderator or admin");
         }
 
         @Override
-        public void encode(Encoder out) {
-            role.encode(out.octet(8).varint(space).varint(member));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            role.encode(out.varint(space).varint(member));
         }
     }
 
@@ -304,7 +524,9 @@ public sealed interface Operation {
      *
      * @param body the salt and the text; empty in the bare form
      */
-    record Publish(long space, int textBytes, Hash bodyHash, byte[] body) implements Operation {
+    record Publish(long space, int textBytes, Hash bodyHash, byte[] body) implements InSpace {
+        static final Kind KIND = new Kind(9, Publish::decode, Funding.POST, Retry.ADDS, Creates.POST);
+
         private static final SecureRandom SALTS = new SecureRandom();
 
         public Publish {
@@ -352,8 +574,13 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(9).varint(space).varint(textBytes).flag(!isBare());
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(space).varint(textBytes).flag(!isBare());
             if (isBare()) {
                 bodyHash.encode(out);
             } else {
@@ -367,19 +594,39 @@ public sealed interface Operation {
      *
      * @param epoch says which history, since after a rescue other blocks may have those heights
      */
-    record Attest(EpochId epoch, Reach held) implements Operation {
+    record Attest(EpochId epoch, Reach held) implements OfFederation {
+        static final Kind KIND = new Kind(
+                41,
+                in -> new Attest(EpochId.decode(in), Reach.decode(in)),
+                Funding.ESSENTIAL,
+                Retry.ADDS,
+                Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            epoch.encode(out.octet(41));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            epoch.encode(out);
             held.encode(out);
         }
     }
 
     /** Version 1's attestation, which old blocks hold. It names no epoch, and so is refused. */
-    record LegacyAttest(Reach held) implements Operation {
+    record LegacyAttest(Reach held) implements OfFederation {
+        static final Kind KIND =
+                new Kind(40, in -> new LegacyAttest(Reach.decode(in)), Funding.ESSENTIAL, Retry.ADDS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            held.encode(out.octet(40));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            held.encode(out);
         }
     }
 
@@ -388,6 +635,8 @@ public sealed interface Operation {
      * archive. So for such a post the action must itself prove who wrote it.
      */
     record Erase(long post, Optional<Authorship> proof) implements Operation {
+        static final Kind KIND = new Kind(10, Erase::decode, Funding.PERSONAL, Retry.LASTS, Creates.NOTHING);
+
         /** @param path from the post to the root of its volume; or of its page, while the volume is not wholly released */
         public record Authorship(Post record, List<Hash> path) {
             public Authorship {
@@ -426,8 +675,18 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(10).varint(post).flag(proof.isPresent());
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.APost(post);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(post).flag(proof.isPresent());
             proof.ifPresent(given -> {
                 given.record.encode(out);
                 out.list(given.path, Hash::encode);
@@ -436,26 +695,50 @@ public sealed interface Operation {
     }
 
     /** An operator opens an account for a steward of the operator's co-op. */
-    record AppointSteward(NewKey newKey) implements Operation {
+    record AppointSteward(NewKey newKey) implements OpensAccount {
+        static final Kind KIND = new Kind(
+                11, in -> new AppointSteward(NewKey.decode(in)), Funding.PERSONAL, Retry.ADDS, Creates.ACCOUNT);
+
         @Override
-        public void encode(Encoder out) {
-            newKey.encode(out.octet(11));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            newKey.encode(out);
         }
     }
 
     /** An operator proposes a change, and thereby approves it. */
-    record Propose(Change change) implements Operation {
+    record Propose(Change change) implements OfFederation {
+        static final Kind KIND =
+                new Kind(12, in -> new Propose(Change.decode(in)), Funding.ESSENTIAL, Retry.ADDS, Creates.PROPOSAL);
+
         @Override
-        public void encode(Encoder out) {
-            change.encode(out.octet(12));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            change.encode(out);
         }
     }
 
     /** It repeats the change, so that it can never count for another proposal that gets the same number. */
-    record Approve(long proposal, Change change) implements Operation {
+    record Approve(long proposal, Change change) implements OfFederation {
+        static final Kind KIND = new Kind(
+                13, in -> new Approve(in.varint(), Change.decode(in)), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            change.encode(out.octet(13).varint(proposal));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            change.encode(out.varint(proposal));
         }
     }
 
@@ -463,7 +746,10 @@ public sealed interface Operation {
      * Any operator carries out a proposal that a supermajority of the operators has approved. It repeats the change, so that
      * its receipt alone proves what was done, such as whom credits were issued to.
      */
-    record Enact(long proposal, Change change) implements Operation {
+    record Enact(long proposal, Change change) implements OfFederation {
+        static final Kind KIND = new Kind(
+                14, in -> new Enact(in.varint(), Change.decode(in)), Funding.ESSENTIAL, Retry.LASTS, Creates.NOTHING);
+
         @Override
         public Optional<Credit> credit(long signer) {
             return change instanceof Change.Issue(long recipient, long amount)
@@ -472,21 +758,37 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            change.encode(out.octet(14).varint(proposal));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            change.encode(out.varint(proposal));
         }
     }
 
     /** An operator takes an approval back. A proposal that is left with none is closed. */
-    record WithdrawApproval(long proposal) implements Operation {
+    record WithdrawApproval(long proposal) implements OfFederation {
+        static final Kind KIND =
+                new Kind(50, in -> new WithdrawApproval(in.varint()), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            out.octet(50).varint(proposal);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(proposal);
         }
     }
 
     /** An operator says where peers now reach the operator's node. It needs no vote, and ends no epoch. */
-    record Move(String address) implements Operation {
+    record Move(String address) implements OfFederation {
+        static final Kind KIND = new Kind(
+                51, in -> new Move(in.text(Seat.MAX_ADDRESS_BYTES)), Funding.PERSONAL, Retry.SETS, Creates.NOTHING);
+
         private static final Pattern FORM =
                 Pattern.compile("none|([A-Za-z0-9.-]{1,253}|\\[[0-9a-f:]{1,45}]):[0-9]{1,5}");
 
@@ -495,13 +797,25 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(51).text(address);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.text(address);
         }
     }
 
     /** An operator says where members reach the operator's node, or with an empty address that they do not. */
-    record SetPublicAddress(String address) implements Operation {
+    record SetPublicAddress(String address) implements OfFederation {
+        static final Kind KIND = new Kind(
+                18,
+                in -> new SetPublicAddress(in.text(Governance.Operator.MAX_ADDRESS_BYTES)),
+                Funding.PERSONAL,
+                Retry.SETS,
+                Creates.NOTHING);
+
         private static final Pattern FORM = Pattern.compile("(https?://([a-z0-9.-]+|\\[[0-9a-f:]+])(:[0-9]{1,5})?)?");
 
         public SetPublicAddress {
@@ -512,24 +826,55 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            out.octet(18).text(address);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.text(address);
         }
     }
 
     /** An operator makes a steward of the operator's co-op an ordinary member. */
     record DismissSteward(long account) implements Operation {
+        static final Kind KIND =
+                new Kind(15, in -> new DismissSteward(in.varint()), Funding.ESSENTIAL, Retry.LASTS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            out.octet(15).varint(account);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.AnAccount(account);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(account);
         }
     }
 
     /** An operator stops the actions of an account of the operator's co-op, or allows them again. No credit moves. */
     record SetFrozen(long account, boolean frozen) implements Operation {
+        static final Kind KIND = new Kind(
+                16, in -> new SetFrozen(in.varint(), in.flag()), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+
         @Override
-        public void encode(Encoder out) {
-            out.octet(16).varint(account).flag(frozen);
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.AnAccount(account);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(account).flag(frozen);
         }
     }
 
@@ -540,6 +885,8 @@ public sealed interface Operation {
      * @param path from this batch to the run's root
      */
     record PayBatch(RunId run, int index, List<Hash> path, List<Transfer> rows) implements Operation {
+        static final Kind KIND = new Kind(17, PayBatch::decode, Funding.BUSINESS, Retry.ADDS, Creates.NOTHING);
+
         private static final int MAX_PATH_HASHES = 14;
 
         public PayBatch {
@@ -584,8 +931,18 @@ public sealed interface Operation {
         }
 
         @Override
-        public void encode(Encoder out) {
-            run.encode(out.octet(17));
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.Payees(rows);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            run.encode(out);
             out.varint(index).list(path, Hash::encode).list(rows, Payment::encodeRow);
         }
     }

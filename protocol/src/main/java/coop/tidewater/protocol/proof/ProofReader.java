@@ -10,12 +10,13 @@ import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.wire.Decoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** Takes the records out of a {@link StateProof} one by one, checking each. */
 final class ProofReader {
@@ -30,20 +31,20 @@ final class ProofReader {
     }
 
     Optional<Account> account(long number) {
-        return next(proof.summary().accounts(), number, Account::decode);
+        return next(StateTable.ACCOUNTS, number);
     }
 
     Optional<Space> space(long number) {
-        return next(proof.summary().spaces(), number, Space::decode);
+        return next(StateTable.SPACES, number);
     }
 
     Optional<Coop> coop(long number) {
-        return next(proof.summary().coops(), number, Coop::decode);
+        return next(StateTable.COOPS, number);
     }
 
     /** One that a proved account names, so it exists. */
     NumberPage numberPage(long number) {
-        return next(proof.summary().numberPages(), number, NumberPage::decode).orElseThrow();
+        return next(StateTable.NUMBER_PAGES, number).orElseThrow();
     }
 
     /** If the payer has spelt the name otherwise, the body says how, and a second search follows. */
@@ -61,15 +62,15 @@ final class ProofReader {
     }
 
     private Optional<RunRecord> run(long number) {
-        return next(proof.summary().runs(), number, RunRecord::decode);
+        return next(StateTable.RUNS, number);
     }
 
     Optional<Governance> governance() {
-        return next(proof.summary().governance(), 0, Governance::decode);
+        return next(StateTable.GOVERNANCE, 0);
     }
 
     Optional<Post> postRecord(long number) {
-        return next(proof.summary().posts(), number, Post::decode);
+        return next(StateTable.POSTS, number);
     }
 
     Optional<WholePost> post(long number) {
@@ -107,7 +108,7 @@ final class ProofReader {
     }
 
     Optional<Erasures> erasures(long number) {
-        return next(proof.summary().erasures(), number, Erasures::decode);
+        return next(StateTable.ERASURES, number);
     }
 
     private Erasures erasuresFor(long post) {
@@ -119,7 +120,8 @@ final class ProofReader {
                 !leaves.hasNext() && (bodyRead || proof.body().length == 0), "the proof holds more than was asked");
     }
 
-    private <T> Optional<T> next(StateSummary.Extent array, long number, Function<Decoder, T> decode) {
+    private <T extends StateRecord> Optional<T> next(StateTable<T> table, long number) {
+        StateSummary.Extent array = proof.summary().extentOf(table);
         if (number < 0 || number >= array.count()) {
             return Optional.empty();
         }
@@ -128,6 +130,6 @@ final class ProofReader {
         UnprovedException.check(
                 Merkle.verifies(Merkle.leafHash(leaf.record()), number, array.count(), leaf.path(), array.root()),
                 "a record's path does not lead to the root");
-        return Optional.of(Decoder.whole(leaf.record(), decode));
+        return Optional.of(Decoder.whole(leaf.record(), table.decoder()));
     }
 }

@@ -3,7 +3,7 @@ package coop.tidewater.protocol.state;
 import coop.tidewater.protocol.wire.Encoder;
 
 /** A leaf of the state: its encoding is what is hashed. */
-public sealed interface StateRecord permits Account, Space, Post, Governance, Erasures, Coop, NumberPage, RunRecord {
+public interface StateRecord {
     void encode(Encoder out);
 
     default byte[] bytes() {
