@@ -143,7 +143,10 @@ final class History {
 
     /** The same for a snapshot, with the last changes that lead to it, which are not on the disk yet. */
     Lineage lineageAfter(BlockHeader snapshot, List<EpochChange> unsaved) {
-        return lineageUpTo(snapshot.nextEpoch() - unsaved.size()).thenTrusting(unsaved);
+        List<EpochChange> before = unsaved.stream()
+                .filter(change -> change.lastBlock().header().epoch() < snapshot.nextEpoch())
+                .toList();
+        return lineageUpTo(snapshot.nextEpoch() - before.size()).thenTrusting(before);
     }
 
     private Lineage lineageUpTo(long epoch) {
