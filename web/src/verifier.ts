@@ -12,6 +12,7 @@ import {
   networkIdOfEncoded,
   type Roster,
   rosterHash,
+  shareMessage,
   signerIndices,
   supermajority,
 } from "./blocks.ts";
@@ -96,6 +97,11 @@ export class Verifier {
   async learnEpoch(change: EpochChange): Promise<void> {
     this.checkHeader(change.last);
     checkFollows(change);
+    prove(
+      change.next.version >= this.roster(change.last.header.epoch).version,
+      "roster",
+      "the version of the protocol falls",
+    );
     // The header held, so every earlier change is known already.
     this.#changes[Number(change.last.header.epoch)] ??= change;
     // A long chain takes seconds, and a page must be able to respond meanwhile.
@@ -104,7 +110,10 @@ export class Verifier {
 
   checkHeader(certified: CertifiedHeader): void {
     const { header, certificate } = certified;
-    const { seats } = this.roster(header.epoch);
+    const roster = this.roster(header.epoch);
+    const { seats } = roster;
+    const start = this.#change(Number(header.epoch) - 1)?.last.header;
+    prove(!start || header.height > start.height, "roster", "it was signed by nodes whose term had not begun");
     const end = this.#change(Number(header.epoch))?.last.header;
     prove(!end || header.height <= end.height, "roster", "it was signed by nodes whose term had ended");
     const isGivenUp =
@@ -124,7 +133,12 @@ export class Verifier {
       return seat.blockKey;
     });
     prove(keys.length >= supermajority(seats.length), "signers", "too few of the nodes signed it");
-    const isSigned = this.#keys.signed(keys, blockHash(this.network, header), certificate.signature);
+    const epochId = start ? blockHash(this.network, start) : this.network;
+    const isSigned = this.#keys.signed(
+      keys,
+      shareMessage(roster, epochId, blockHash(this.network, header)),
+      certificate.signature,
+    );
     prove(isSigned, "signature", "the nodes' signature does not match it");
 
     if (this.#checked.size >= MAX_REMEMBERED_HEADERS) this.#checked.clear();

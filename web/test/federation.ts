@@ -15,6 +15,7 @@ import {
   type Roster,
   rosterHash,
   type Seat,
+  shareMessage,
   supermajority,
 } from "../src/blocks.ts";
 import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
@@ -41,7 +42,7 @@ export function editOf(ending: Roster, { last, next }: EpochChange): EpochEdit {
   return { last, version: next.version, vacated, seated: next.seats.filter(notIn(ending)) };
 }
 
-export function rosterOf(epoch: bigint, ids: number[]): Roster {
+export function rosterOf(epoch: bigint, ids: number[], version = 2n): Roster {
   const seats = ids.map(BigInt).map((id) => ({
     id,
     nodeKey: new SigningKey(labelledHash(`node key ${id}`)).publicKey,
@@ -49,7 +50,7 @@ export function rosterOf(epoch: bigint, ids: number[]): Roster {
     operatorKey: new SigningKey(labelledHash(`operator key ${id}`)).publicKey,
     address: `node${id}.example:9700`,
   }));
-  return { epoch, version: 1n, seats };
+  return { epoch, version, seats };
 }
 
 /** RFC 6962's recursive definition, where the library has the iterative check. */
@@ -193,14 +194,17 @@ export class Federation {
     return { ...genesisHeader(this.genesis), height: 4n, round: 3n, position: 100n, ...changes };
   }
 
-  /** By default, the fewest that are enough sign, from the end of the roster. */
+  /** By default, the fewest that are enough sign, from the end of the roster, in the epoch that `handOver` begins. */
   certify(
     header: Header,
     roster = this.roster,
     indices = upTo(roster.seats.length).slice(-supermajority(roster.seats.length)),
+    start: Header | undefined = roster.epoch > 0n ? this.#endBefore(roster) : undefined,
   ): CertifiedHeader {
     const secret = indices.reduce((sum, index) => fields.Fr.add(sum, secretOf(roster.seats[index]?.id ?? 0n)), 0n);
-    const signature = shortSignatures.hash(blockHash(this.network, header), BLS_CIPHERSUITE).multiply(secret).toBytes();
+    const epochId = start ? blockHash(this.network, start) : this.network;
+    const message = shareMessage(roster, epochId, blockHash(this.network, header));
+    const signature = shortSignatures.hash(message, BLS_CIPHERSUITE).multiply(secret).toBytes();
     const bytesOfBits = upTo((Math.max(...indices) >> 3) + 1);
     const signers = bytesOfBits.map((at) =>
       indices.reduce((bits, index) => (index >> 3 === at ? bits | (1 << (index & 7)) : bits), 0),
@@ -209,7 +213,11 @@ export class Federation {
   }
 
   handOver(next: Roster): EpochChange {
-    return { last: this.certify(this.header({ height: 5n, round: 4n, nextRoster: rosterHash(next) })), next };
+    return { last: this.certify(this.#endBefore(next)), next };
+  }
+
+  #endBefore(next: Roster): Header {
+    return this.header({ height: 5n, round: 4n, nextRoster: rosterHash(next) });
   }
 
   /** The action is the last but one of a block that ends at position 10,000. */

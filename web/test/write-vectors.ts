@@ -128,6 +128,14 @@ async function receiptFiles() {
   const paid = coops.receipt(WAGES.payment(7n, 300), done);
   const paymentFile = (payment: Payment) => coops.file(payment, paid);
   const certified = (changes: Partial<Certificate>) => headed({ header, certificate: { ...certificate, ...changes } });
+  const otherEnd = { ...change, last: coops.certify({ ...change.last.header, eventsHash: SEED }) };
+  const tooEarly = {
+    ...later,
+    block: coops.certify({ ...later.block.header, height: change.last.header.height }, successors),
+  };
+  const unnamed = { ...good, block: coops.certify(header, { ...coops.roster, version: 1n }) };
+
+  const fallen = { ...successors, version: 1n };
   return [
     vector("done", coops.file(action, good), "position 9999: done"),
     vector("refused", coops.file(action, refused), "position 9999: insufficient funds"),
@@ -153,6 +161,13 @@ async function receiptFiles() {
       coops.file(action, coops.receipt(action, done, { roster: usurpers }), [{ ...change, next: usurpers }]),
     ),
     vector("a byte over", concat(coops.file(action, good), Uint8Array.of(0))),
+    vector("of another epoch with the same number and roster", coops.file(action, later, [otherEnd])),
+    vector("from before its epoch began", coops.file(action, tooEarly, [change])),
+    vector("signed without its epoch's identity", coops.file(action, unnamed)),
+    vector(
+      "of a version that has fallen",
+      coops.file(action, coops.receipt(action, done, { roster: fallen }), [coops.handOver(fallen)]),
+    ),
   ];
 }
 

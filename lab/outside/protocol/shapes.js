@@ -122,15 +122,21 @@ const certificate = (r) => ({ signers: r.bytes(), signature: r.hex(48) });
 const certified = (r) => ({ header: header(r), certificate: certificate(r) });
 const outcome = (r) => r.withBytes(() => ({ verdict: r.octet(), created: r.varint() }));
 
-const signedEvent = (r) => ({
-  epoch: r.varint(), creator: r.varint(), round: r.varint(), index: r.varint(),
+/** Version 1's events name their epoch by number alone. */
+const signedEvent = (hasEpochId) => (r) => ({
+  epoch: r.varint(), epochId: hasEpochId ? r.hex() : undefined, creator: r.varint(), round: r.varint(), index: r.varint(),
   parentsHash: r.hex(), time: r.varint(), ticket: r.optional(() => r.hex(48)), payloadHash: r.hex(), signature: r.hex(64),
 });
 
+const fork = (r, event) => ({ mark: r.octet(), epoch: r.varint(), accused: r.varint(), event: event(r), twin: event(r) });
+const forgery = (r, event) => ({ event: r.withBytes(event), index: r.varint(), leaves: r.varint(), path: r.list(() => r.hex()), wasWholePost: r.flag(), item: r.bytes() });
+
 const evidence = (r) =>
   oneOf(r, {
-    1: () => ({ mark: r.octet(), epoch: r.varint(), accused: r.varint(), event: signedEvent(r), twin: signedEvent(r) }),
-    2: () => ({ event: r.withBytes(signedEvent), index: r.varint(), leaves: r.varint(), path: r.list(() => r.hex()), wasWholePost: r.flag(), item: r.bytes() }),
+    1: () => fork(r, signedEvent(false)),
+    2: () => forgery(r, signedEvent(false)),
+    3: () => fork(r, signedEvent(true)),
+    4: () => forgery(r, signedEvent(true)),
   });
 
 const ruling = (r) => r.withBytes(() => oneOf(r, { 2: () => ({ height: r.varint(), convicted: r.list(number), suspended: r.list(number) }) }));

@@ -17,6 +17,7 @@ export class Trust {
     const zeros = (length) => Buffer.alloc(length);
     this.network = sha256(text('commons/genesis/1'), genesisBytes);
     this.rosters = [roster];
+    this.epochIds = [this.network];
     this.#genesisHeader = join(zeros(5), varint(time), zeros(32), fromHex(sha256()), zeros(32), fromHex(stateRoot), zeros(32), octet(0));
   }
 
@@ -33,7 +34,10 @@ export class Trust {
     const next = { epoch: header.epoch + 1, version: change.version, seats: [...kept, ...change.seated].sort((a, b) => a.id - b.id) };
     const encoded = join(varint(next.epoch), varint(next.version), varint(next.seats.length), ...next.seats.map((seat) => seat.encoded));
     demand(header.nextRoster === sha256(text('commons/roster/1'), encoded), 'a roster does not follow');
+    demand(next.version >= this.rosters[header.epoch].version, 'the version falls');
     this.rosters[next.epoch] ??= next;
+    this.epochIds[next.epoch] ??= header.hash;
+    demand(this.epochIds[next.epoch] === header.hash, 'an epoch has two ends');
     return header;
   }
 
@@ -42,7 +46,8 @@ export class Trust {
     demand(seats, 'a header came before its roster');
     const indices = shapes.setBits(signers);
     if (signers.at(-1) === 0 || indices.at(-1) >= seats.length || indices.length < supermajority(seats.length)) return false;
-    const check = () => aggregateHolds(indices.map((index) => seats[index].blockKey), hash, signature);
+    const message = this.rosters[header.epoch].version === 1 ? hash : sha256(text('commons/share/2'), fromHex(this.epochIds[header.epoch]), fromHex(hash));
+    const check = () => aggregateHolds(indices.map((index) => seats[index].blockKey), message, signature);
     const first = this.#firstChecks.get(hash);
     if (first && (await first)) return Math.random() >= RECHECKED_SHARE || check();
     this.#firstChecks.set(hash, check());

@@ -12,7 +12,6 @@ import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
@@ -82,9 +81,7 @@ final class RosterCommands {
     void checkEvidence(@Mixin Offline offline, @Parameters(paramLabel = "FILE") Path file) throws IOException {
         offline.check(file, "evidence", (bytes, network) -> {
             var whole = EvidenceFile.fromBytes(bytes);
-            String lie = whole.evidence() instanceof Evidence.Fork
-                    ? "two events for one slot"
-                    : "an event that holds a forgery";
+            String lie = whole.evidence().isFork() ? "two events for one slot" : "an event that holds a forgery";
             return "In epoch " + whole.evidence().epoch() + ", " + Words.of(whole.verify(network)) + " signed " + lie
                     + ".";
         });

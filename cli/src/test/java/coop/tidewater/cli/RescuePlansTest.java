@@ -49,7 +49,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
@@ -533,9 +532,6 @@ class RescuePlansTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "rescue-24: one more block of the branch passes for the network's word",
-            withExceptions = ServedWhatWasGivenUp.class)
     void andALiarHoldsMoreOfThem() throws Exception {
         rescueWithoutAChangeOfRoster();
         lendLedger(folder.resolve("later"), LIAR);

@@ -9,7 +9,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -66,8 +66,10 @@ public final class Checks {
             check(block.hasItsBody(), "a block's body is not its own");
             CertifiedHeader certified = verifier.verified(block.certified())
                     .orElseThrow(() -> LedgerException.forged("a block's certificate does not hold"));
-            Roster roster = verifier.roster(block.header().epoch()).orElseThrow();
-            check(block.hasSignedEvidence(verifier.network(), roster), "a block's evidence is not signed");
+            Committee committee = verifier.lineage()
+                    .flatMap(known -> known.committee(block.header().epoch()))
+                    .orElseThrow();
+            check(block.hasSignedEvidence(committee), "a block's evidence is not signed");
             blocks.add(new Block(certified, block.body()));
         }
         return blocks;

@@ -3,7 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.UnprovedException;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -14,9 +14,9 @@ public record EvidenceFile(RosterChain lineage, Evidence evidence) {
 
     /** Gives the liar's seat, or throws an {@link UnprovedException}. */
     public Seat verify(Hash network) {
-        Roster roster = lineage.verify(network);
-        UnprovedException.check(evidence.holds(network, roster), "it does not show a lie that a node signed");
-        return roster.seat(evidence.creator());
+        Committee committee = lineage.verify(network).newest();
+        UnprovedException.check(evidence.holds(committee), "it does not show a lie that a node signed");
+        return committee.roster().seat(evidence.creator());
     }
 
     public static EvidenceFile fromBytes(byte[] bytes) {

@@ -5,6 +5,7 @@ import static coop.tidewater.protocol.proof.UnprovedException.check;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
@@ -20,7 +21,7 @@ public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt 
      * @throws UnprovedException naming the first check that fails
      */
     public Roster verify(Hash network) {
-        Roster roster = lineage.verify(network);
+        Lineage epochs = lineage.verify(network);
         check(
                 receipt.actionId().equals(transaction.id()),
                 "the receipt is for another action than the one in the file");
@@ -28,9 +29,9 @@ public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt 
                 receipt.inclusion().isIn(receipt.block().header()),
                 "the action, position and outcome are not in the block");
         check(
-                receipt.block().holds(network, roster),
+                receipt.block().header().epoch() == epochs.id().number() && epochs.certifies(receipt.block()),
                 "the block is not certified by more than two thirds of its roster");
-        return roster;
+        return epochs.newest().roster();
     }
 
     public static ReceiptFile fromBytes(byte[] bytes) {

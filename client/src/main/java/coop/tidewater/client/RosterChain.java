@@ -6,23 +6,18 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
 
-/** The chain of rosters from the genesis to one epoch. Every file that is checked offline begins with one. */
+/** A {@link Lineage} as a file holds it, not checked yet. Every file that is checked offline begins with one. */
 public record RosterChain(Genesis genesis, List<EpochChange> changes) {
-    /** Gives the last roster, or throws an {@link UnprovedException} that names the broken link. */
-    public Roster verify(Hash network) {
+    /** Throws an {@code UnprovedException} that names the broken link. */
+    public Lineage verify(Hash network) {
         check(genesis.hash().equals(network), "it is of network " + genesis.hash() + ", not " + network);
-        Roster roster = genesis.roster();
-        for (EpochChange change : changes) {
-            check(change.follows(network, roster), "epoch " + roster.epoch() + " did not certify the roster after it");
-            roster = change.next();
-        }
-        return roster;
+        return Lineage.of(genesis).then(changes);
     }
 
     /** @param magic says what kind of file it is */

@@ -8,10 +8,12 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.EpochEdit;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,9 @@ public final class Verifier {
     private static final int CACHED_BLOCKS = 4096;
 
     private final Hash network;
-    private final List<EpochChange> changes = new CopyOnWriteArrayList<>();
+
     private final AtomicReferenceArray<@Nullable Anchor> believed = new AtomicReferenceArray<>(CACHED_BLOCKS);
-    private volatile @Nullable Genesis genesis;
+    private volatile @Nullable Lineage lineage;
 
     public Verifier(Hash network) {
         this.network = network;
@@ -37,17 +39,23 @@ public final class Verifier {
 
     /** Empty until a node has sent it, which each does before its first proof. */
     public Optional<Genesis> genesis() {
-        return Optional.ofNullable(genesis);
+        return lineage().map(Lineage::genesis);
+    }
+
+    /** The epochs that it knows. Empty as long as the genesis is. */
+    public Optional<Lineage> lineage() {
+        return Optional.ofNullable(lineage);
     }
 
     /** The way to the roster of an epoch that is known. */
     public RosterChain lineage(long epoch) {
-        return new RosterChain(genesis().orElseThrow(), List.copyOf(changes).subList(0, Math.toIntExact(epoch)));
+        Lineage known = lineage().orElseThrow();
+        return new RosterChain(known.genesis(), known.changes().subList(0, Math.toIntExact(epoch)));
     }
 
     /** How many epochs' rosters it holds, which a node is told so that it sends only the others. */
     public int rosterCount() {
-        return genesis == null ? 0 : 1 + changes.size();
+        return lineage().map(known -> 1 + known.changes().size()).orElse(0);
     }
 
     /**
@@ -55,15 +63,16 @@ public final class Verifier {
      * before, and may meet what it cannot read.
      */
     public Optional<String> upgradeAdvice() {
-        return roster(changes.size()).flatMap(newest -> Version.adviceFor(newest.version()));
+        return lineage()
+                .flatMap(known -> Version.adviceFor(known.newest().roster().version()));
     }
 
     /** @throws LedgerException if it is not the genesis of this network */
-    public void learn(Genesis offered) {
+    public synchronized void learn(Genesis offered) {
         if (!offered.hash().equals(network)) {
             throw LedgerException.forged("the genesis is that of network " + offered.hash() + ", not " + network);
         }
-        genesis = offered;
+        lineage = lineage().orElseGet(() -> Lineage.of(offered));
     }
 
     /**
@@ -75,13 +84,14 @@ public final class Verifier {
         if (change.next().epoch() < rosterCount()) {
             return;
         }
-        if (!roster(changes.size())
-                .filter(ending -> change.follows(network, ending))
-                .isPresent()) {
+        try {
+            lineage = lineage()
+                    .orElseThrow(() -> new UnprovedException("there is no genesis"))
+                    .then(List.of(change));
+        } catch (UnprovedException e) {
             throw LedgerException.forged(
                     "the roster of epoch " + change.next().epoch() + " was not certified by the one before");
         }
-        changes.add(change);
     }
 
     /** The same, from a node that was told how many rosters this one holds. */
@@ -100,7 +110,8 @@ public final class Verifier {
      */
     public Optional<Anchor> verified(Anchor offered) {
         BlockHeader header = offered.header();
-        if (isGivenUp(header)) {
+        Lineage epochs = lineage;
+        if (epochs == null || epochs.excludes(header)) {
             return Optional.empty();
         }
         int slot = (int) (header.height() % CACHED_BLOCKS);
@@ -108,7 +119,7 @@ public final class Verifier {
         if (known != null && known.header().equals(header)) {
             return Optional.of(known);
         }
-        if (!holds(offered)) {
+        if (!epochs.certifies(offered)) {
             return Optional.empty();
         }
         believed.set(slot, offered);
@@ -119,26 +130,12 @@ public final class Verifier {
         return verified(Anchor.of(offered)).flatMap(Anchor::certified);
     }
 
-    private boolean holds(Anchor anchor) {
-        Genesis founding = genesis;
-        return founding != null
-                && roster(anchor.header().epoch())
-                        .filter(roster -> anchor.holds(founding, roster))
-                        .isPresent();
-    }
-
     /** Whether the known end of its epoch shuts that block out, even if it was believed before. */
     public boolean isGivenUp(BlockHeader header) {
-        return header.epoch() < changes.size()
-                && !changes.get((int) header.epoch()).admits(header);
+        return lineage().filter(known -> known.excludes(header)).isPresent();
     }
 
     public Optional<Roster> roster(long epoch) {
-        if (epoch == 0) {
-            return genesis().map(Genesis::roster);
-        }
-        return epoch <= changes.size()
-                ? Optional.of(changes.get((int) epoch - 1).next())
-                : Optional.empty();
+        return lineage().flatMap(known -> known.committee(epoch)).map(Committee::roster);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.EpochId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -85,7 +86,13 @@ class CoinRoundTest {
             byte[] bytes = new byte[Signature.BYTES];
             random.nextBytes(bytes);
             again.add(Event.create(
-                    Hash.ZERO, 0, e.slot(), e.parents(), e.timeMillis(), e.payload(), _ -> Signature.of(bytes)));
+                    Hash.ZERO,
+                    EpochId.first(Hash.ZERO),
+                    e.slot(),
+                    e.parents(),
+                    e.timeMillis(),
+                    e.payload(),
+                    _ -> Signature.of(bytes)));
         }
         return again;
     }

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +50,8 @@ final class Events {
                 && sorted.getFirst().creator() == creator
                 && sorted.getFirst().round() == round;
         var slot = new Slot(creator, round, continues ? sorted.getFirst().index() + 1 : 0);
-        return Event.create(Hash.ZERO, 0, slot, sorted, timeMillis, ticket, Payload.EMPTY, _ -> BLANK);
+        return Event.create(
+                Hash.ZERO, EpochId.first(Hash.ZERO), slot, sorted, timeMillis, ticket, Payload.EMPTY, _ -> BLANK);
     }
 
     static List<EventRef> inOrder(int creator, Collection<EventRef> parents) {

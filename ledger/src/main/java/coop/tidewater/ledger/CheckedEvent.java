@@ -7,7 +7,7 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.proof.Evidence;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -21,19 +21,19 @@ import java.util.function.Predicate;
  * @param evidence the fork proofs that hold, and the first item in it that is forged
  */
 public record CheckedEvent(Hash hash, long epoch, List<Action> actions, List<Evidence> evidence) {
-    /** The event's own signature must have been checked, and the roster must be that of its epoch. */
-    public static CheckedEvent of(Event event, Hash network, Roster roster) {
-        return of(event, network, roster, action -> action.verifies(network));
+    /** The event's own signature must have been checked, and the committee must be that of its epoch. */
+    public static CheckedEvent of(Event event, Committee committee) {
+        return of(event, committee, action -> action.verifies(committee.network()));
     }
 
     /** With a test that agrees with {@link Action#verifies}, but may remember what it has already checked. */
-    public static CheckedEvent of(Event event, Hash network, Roster roster, Predicate<Action> verifies) {
-        return of(event, roster, item -> CheckedItem.of(item, network, roster, verifies));
+    public static CheckedEvent of(Event event, Committee committee, Predicate<Action> verifies) {
+        return byItem(event, committee, item -> CheckedItem.of(item, committee, verifies));
     }
 
-    public static CheckedEvent of(Event event, Roster roster, Function<Item, CheckedItem> check) {
-        if (event.epoch() != roster.epoch()) {
-            throw new IllegalArgumentException("an event of epoch " + event.epoch() + " is checked against " + roster);
+    public static CheckedEvent byItem(Event event, Committee committee, Function<Item, CheckedItem> check) {
+        if (!event.epochId().equals(committee.id())) {
+            throw new IllegalArgumentException("an event of " + event.epochId() + " is checked against " + committee);
         }
         var actions = new ArrayList<Action>(event.payload().count());
         var evidence = new ArrayList<Evidence>();

@@ -8,18 +8,21 @@ public final class DivergenceException extends RuntimeException {
 
     private final long firstOpenEpoch;
     private final boolean isOnDisk;
+    private final boolean isInTheLog;
 
     public DivergenceException(BlockHeader own, BlockHeader certified) {
         this(
                 "this node's block " + own.height() + " is not the certified one: it computed " + own
                         + ", but the network certified " + certified,
-                certified,
+                certified.nextEpoch(),
+                false,
                 false);
     }
 
-    private DivergenceException(String message, BlockHeader certified, boolean isOnDisk) {
+    private DivergenceException(String message, long firstOpenEpoch, boolean isOnDisk, boolean isInTheLog) {
         super(message);
-        this.firstOpenEpoch = certified.nextEpoch();
+        this.firstOpenEpoch = firstOpenEpoch;
+        this.isInTheLog = isInTheLog;
         this.isOnDisk = isOnDisk;
     }
 
@@ -28,8 +31,23 @@ public final class DivergenceException extends RuntimeException {
         return new DivergenceException(
                 "a rescue has given up this node's blocks " + end.height() + " to " + own.height()
                         + ". Copy its ledger once that is set aside, since it may be the only record of their receipts",
-                end,
+                end.nextEpoch(),
+                true,
+                own.nextEpoch() > end.epoch());
+    }
+
+    /** For a node whose ledger is the network's, and whose event log is not, from that epoch on. */
+    public static DivergenceException abandonedLog(long firstEpoch) {
+        return new DivergenceException(
+                "a rescue has given up the epoch " + firstEpoch + " that this node's event log is of",
+                firstEpoch,
+                false,
                 true);
+    }
+
+    /** Whether the node may have run in epochs that are not the network's, from the {@linkplain #firstOpenEpoch() first open one} on. */
+    public boolean isInTheLog() {
+        return isInTheLog;
     }
 
     /** Whether the ledger has saved a block that is not the network's. */

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
@@ -137,9 +138,7 @@ final class History {
     }
 
     /** Up to the epoch of the block after this one. */
-    Lineage lineageAfter(BlockHeader block) {
-        return lineageUpTo(block.nextEpoch());
-    }
+    Lineage lineageAfter(BlockHeader block) { return lineageUpTo(block.nextEpoch()); }
 
     /** The same for a snapshot, with the last changes that lead to it, which are not on the disk yet. */
     Lineage lineageAfter(BlockHeader snapshot, List<EpochChange> unsaved) {
@@ -164,6 +163,24 @@ final class History {
             lineage = known;
         }
         return known.upTo(epoch);
+    }
+
+    /**
+     * The blocks on the disk stay when a snapshot comes, also any beyond the state. They form one chain, which was checked against the
+     * changes of roster that are kept with it.
+     *
+     * @throws DivergenceException if the snapshot's history has given up any of them
+     */
+    void requireAllOf(Lineage ofSnapshot, BlockHeader state) {
+        BlockHeader newest = state;
+        for (var next = header(state.height() + 1); next.isPresent(); next = header(newest.height() + 1)) {
+            newest = next.get();
+        }
+        OptionalLong parting = lineageAfter(newest).partsFrom(ofSnapshot);
+        if (parting.isPresent() || ofSnapshot.excludes(newest)) {
+            EpochChange end = ofSnapshot.endOf(parting.orElse(newest.epoch())).orElseThrow();
+            throw DivergenceException.abandoned(newest, end.lastBlock().header());
+        }
     }
 
     List<EpochChange> epochChanges(long fromEpoch, int maxCount) {

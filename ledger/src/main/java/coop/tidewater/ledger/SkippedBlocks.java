@@ -4,13 +4,9 @@ import coop.tidewater.ledger.snapshot.Arrears.Gap;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
-import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
-import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -41,16 +37,10 @@ final class SkippedBlocks {
     private long unsavedBlocks;
     private long unsavedActions;
     private long unsavedBytes;
-    private Roster roster;
 
-    /** As far as it has looked. */
-    private long lastHeightOfRoster;
-
-    private Optional<EpochChange> endOfRoster = Optional.empty();
-
-    SkippedBlocks(Genesis genesis, Storage vault, long checkpointHeight) {
+    SkippedBlocks(Storage vault, long checkpointHeight) {
         this.vault = vault;
-        this.roster = genesis.roster();
+
         vault.store().scan(Table.SKIPPED_BLOCKS, saved -> {
             for (int i = 0; i < saved.size(); i++) {
                 gaps.put(saved.key(i), Decoder.whole(saved.value(i), Decoder::varint));
@@ -104,9 +94,7 @@ final class SkippedBlocks {
                 if (isSaveDue()) {
                     save(first, last);
                 }
-                findRosterOf(first, last);
-                return Optional.of(
-                        new Gap(first, Math.min(last, lastHeightOfRoster), roster, blocksLeft(), endOfRoster));
+                return Optional.of(new Gap(first, last, blocksLeft()));
             }
         }
         return Optional.empty();
@@ -124,19 +112,6 @@ final class SkippedBlocks {
         return gaps.entrySet().stream()
                 .mapToLong(gap -> gap.getKey() - gap.getValue() + 1)
                 .sum();
-    }
-
-    private void findRosterOf(long height, long lastOfGap) {
-        while (height > lastHeightOfRoster) {
-            List<EpochChange> end = vault.history().epochChanges(roster.epoch(), 1);
-            endOfRoster = end.stream().findFirst();
-            lastHeightOfRoster = end.isEmpty()
-                    ? lastOfGap
-                    : end.getFirst().lastBlock().header().height();
-            if (height > lastHeightOfRoster) {
-                roster = end.getFirst().next();
-            }
-        }
     }
 
     void keep(Block block) {

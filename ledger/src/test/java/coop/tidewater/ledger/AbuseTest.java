@@ -129,7 +129,7 @@ class AbuseTest {
                 large.action(MEMBER, Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]))
                         .toItem());
         List<Evidence> evidence = IntStream.range(0, 66)
-                .mapToObj(seat -> large.event(ofLarge.roster(), seat, 0, items))
+                .mapToObj(seat -> large.event(ofLarge.committee(), seat, 0, items))
                 .<Evidence>map(event -> new Evidence.Forgery(
                         event.signedHeader(), event.payload().excerpt(0)))
                 .toList();

@@ -155,7 +155,8 @@ class AuditTest {
     private void certify(List<Action> actions) {
         BlockHeader header = town.applyUnchecked(ledger, actions).header();
         List<BlsSignature> shares = IntStream.range(0, 3)
-                .mapToObj(seat -> Town.blockKey("node", seat).sign(header.hash(town.genesis.hash())))
+                .mapToObj(seat -> Town.blockKey("node", seat)
+                        .sign(ledger.lineage().newest().shareMessage(header)))
                 .toList();
         ledger.certify(new CertifiedHeader(
                 header,

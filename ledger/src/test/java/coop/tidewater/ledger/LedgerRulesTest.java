@@ -19,7 +19,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
@@ -258,26 +258,25 @@ class LedgerRulesTest {
     @Test
     void case8AKeyIsRotatedWhileAnActionSignedWithItIsBeingVerified() {
         Ledger late = town.open();
-        Hash network = town.genesis.hash();
-        Roster roster = ledger.roster();
+        Committee committee = ledger.committee();
         SigningKey newKey = Town.key("new key");
         Event rotation = town.event(
-                roster,
+                committee,
                 0,
                 0,
                 town.action(1, new Operation.RotateKey(NewKey.forRotation(newKey, 1)))
                         .toItem());
         Action byNewKey = town.action(1, newKey, new Operation.Transfer(2, 1));
         Event payments = town.event(
-                roster, 1, 1, town.action(1, new Operation.Transfer(2, 50)).toItem(), byNewKey.toItem());
+                committee, 1, 1, town.action(1, new Operation.Transfer(2, 50)).toItem(), byNewKey.toItem());
 
-        CheckedEvent checkedEarly = CheckedEvent.of(payments, network, roster);
+        CheckedEvent checkedEarly = CheckedEvent.of(payments, committee);
         for (Ledger node : List.of(ledger, late)) {
-            node.certify(Town.certified(town.apply(node, List.of(CheckedEvent.of(rotation, network, roster)))));
+            node.certify(Town.certified(town.apply(node, List.of(CheckedEvent.of(rotation, committee)))));
         }
         Applied early = town.apply(ledger, List.of(checkedEarly));
 
-        assertThat(town.apply(late, List.of(CheckedEvent.of(payments, network, roster))))
+        assertThat(town.apply(late, List.of(CheckedEvent.of(payments, committee))))
                 .isEqualTo(early);
         Receipts receipts = ledger.certify(Town.certified(early));
         assertThat(receipts.size()).isEqualTo(1);

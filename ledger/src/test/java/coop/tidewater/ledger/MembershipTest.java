@@ -14,7 +14,6 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
@@ -23,6 +22,7 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -286,7 +286,7 @@ class MembershipTest {
 
     @Test
     void liarsAreSuspendedInBatchesOnEvidenceThatAnyoneCanCheck() {
-        Roster first = ledger.roster();
+        Committee first = ledger.committee();
         Item fork = forkOf(6).toItem();
         town.order(ledger, 0, fork, fork);
         Action good = town.action(1, new Operation.Transfer(2, 1));
@@ -302,7 +302,7 @@ class MembershipTest {
             assertThat(BlockBody.of(ledger.blocks(conviction.height(), 0).getFirst())
                             .evidence())
                     .singleElement()
-                    .matches(evidence -> evidence.holds(town.genesis.hash(), first));
+                    .matches(evidence -> evidence.holds(first));
         }
 
         town.order(ledger, 4, GARBAGE);
@@ -368,9 +368,9 @@ class MembershipTest {
     /** Case 5. The same slot, the same key and two good signatures: only the epochs differ. */
     @Test
     void case5OneNodesFirstEventsInTwoEpochsAreNoProofOfAFork() {
-        SignedHeader before = town.event(ledger.roster(), 1, 0).signedHeader();
+        SignedHeader before = town.event(ledger.committee(), 1, 0).signedHeader();
         enact(approved(new Change.Remove(6)));
-        SignedHeader after = town.event(ledger.roster(), 1, 0).signedHeader();
+        SignedHeader after = town.event(ledger.committee(), 1, 0).signedHeader();
         assertThat(after.header().slot()).isEqualTo(before.header().slot());
 
         town.order(ledger, 4, new ForkProof(before, after).toItem());
@@ -388,7 +388,10 @@ class MembershipTest {
         enact(approved(new Change.Remove(0)));
         Roster after = ledger.roster();
 
-        town.order(ledger, 1, fork.carriedOver(before, after).orElseThrow().toItem());
+        town.order(
+                ledger,
+                1,
+                fork.carriedOver(before, ledger.committee()).orElseThrow().toItem());
         town.order(ledger, 2, new ForkProof(after.epoch(), after.creatorOf(3), fork.one(), fork.other()).toItem());
 
         assertThat(convicted()).as("the forker, and the slanderer").containsExactly(6, 2);
@@ -396,11 +399,10 @@ class MembershipTest {
 
     @Test
     void anHonestNodeCannotBeFramed() {
-        Roster roster = ledger.roster();
-        Hash network = town.genesis.hash();
+        Committee committee = ledger.committee();
         Event honest = town.event(
-                roster, 1, 0, town.action(1, new Operation.Transfer(2, 1)).toItem());
-        Event invented = town.event(roster, 1, 0, GARBAGE);
+                committee, 1, 0, town.action(1, new Operation.Transfer(2, 1)).toItem());
+        Event invented = town.event(committee, 1, 0, GARBAGE);
         var misSigned = new SignedHeader(invented.header(), honest.signature());
 
         town.order(ledger, 4, new ForkProof(honest.signedHeader(), misSigned).toItem());
@@ -408,7 +410,7 @@ class MembershipTest {
         town.order(
                 ledger,
                 6,
-                new ForkProof(honest.signedHeader(), town.event(roster, 1, 1).signedHeader()).toItem());
+                new ForkProof(honest.signedHeader(), town.event(committee, 1, 1).signedHeader()).toItem());
 
         assertThat(convicted()).containsExactly(4, 5, 6);
         assertThat(List.of(
@@ -417,7 +419,7 @@ class MembershipTest {
                         new Evidence.Forgery(
                                 honest.signedHeader(), invented.payload().excerpt(0)),
                         new Evidence.Forgery(misSigned, invented.payload().excerpt(0))))
-                .noneMatch(evidence -> evidence.holds(network, roster));
+                .noneMatch(evidence -> evidence.holds(committee));
     }
 
     private void restartWith(int seats, Genesis.Discipline discipline) {
@@ -427,8 +429,8 @@ class MembershipTest {
 
     private ForkProof forkOf(int seat) {
         return new ForkProof(
-                town.event(ledger.roster(), seat, 9).signedHeader(),
-                town.event(ledger.roster(), seat, 9, GARBAGE).signedHeader());
+                town.event(ledger.committee(), seat, 9).signedHeader(),
+                town.event(ledger.committee(), seat, 9, GARBAGE).signedHeader());
     }
 
     private void idleFor(long millis) {

@@ -105,7 +105,7 @@ class SnapshotTest {
             advance(ledger, 12);
             restoreHotState(ledger);
             fetchAll(ledger);
-            assertThat(ledger.arrears().gap()).contains(new Arrears.Gap(13, 60, genesis.roster(), 48));
+            assertThat(ledger.arrears().gap()).contains(new Arrears.Gap(13, 60, 48));
 
             for (Optional<Arrears.Gap> gap; (gap = ledger.arrears().gap()).isPresent(); ) {
                 long height = Math.min(gap.get().lastHeight(), gap.get().firstHeight() + random.nextInt(4));

@@ -23,6 +23,7 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -205,11 +206,11 @@ final class Town {
     }
 
     /** An event of a founding node. */
-    Event event(Roster roster, int seat, long round, Item... items) {
-        var slot = new Slot(roster.creatorOf(seat), round, 0);
+    Event event(Committee committee, int seat, long round, Item... items) {
+        var slot = new Slot(committee.roster().creatorOf(seat), round, 0);
         return Event.create(
                 genesis.hash(),
-                roster.epoch(),
+                committee.id(),
                 slot,
                 List.of(),
                 timeMillis,
@@ -229,9 +230,8 @@ final class Town {
 
     /** Orders the items in one event of this seat's node, and certifies the block. */
     Receipts order(Ledger ledger, int seat, Item... items) {
-        Event event = event(ledger.roster(), seat, ledger.applied().nextRound(), items);
-        return ledger.certify(
-                certified(apply(ledger, List.of(CheckedEvent.of(event, genesis.hash(), ledger.roster())))));
+        Event event = event(ledger.committee(), seat, ledger.applied().nextRound(), items);
+        return ledger.certify(certified(apply(ledger, List.of(CheckedEvent.of(event, ledger.committee())))));
     }
 
     Receipts order(Ledger ledger, Action... actions) {

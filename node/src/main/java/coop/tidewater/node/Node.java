@@ -130,7 +130,7 @@ public final class Node implements AutoCloseable {
         // While checked actions are queueing, checking more of them can wait for the time that ordering leaves.
         Executor intake = task -> (host.admission().coops().isEmpty() ? prompt : patient).execute(task);
         var addresses = new PeerAddresses(ledger);
-        Mesh mesh = keep(new Mesh(config, keys.nodeKey(), network, roster, addresses::of, loop));
+        Mesh mesh = keep(new Mesh(config, keys.nodeKey(), ledger.lineage().newest(), addresses::of, loop));
         links.complete(mesh);
         var budget = ApiBudget.of(
                 config.uplinkBytesPerSecond(),
@@ -176,10 +176,9 @@ public final class Node implements AutoCloseable {
 
         long seed = new SecureRandom().nextLong();
         var start = new Start(
-                network,
                 config.id(),
                 certified,
-                roster,
+                ledger.lineage(),
                 ledger.hasState(),
                 recovery.events(),
                 recovery.log().recoveredNotes(),

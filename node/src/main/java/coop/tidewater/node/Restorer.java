@@ -1,6 +1,5 @@
 package coop.tidewater.node;
 
-import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -11,6 +10,7 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
@@ -60,8 +60,9 @@ public final class Restorer {
         BlockHeader snapshot = target;
         if (snapshot != null && !ledger.isRestoring()) {
             target = null;
-            Applied head = ledger.head();
-            replica.accept(core -> core.restored(snapshot, head));
+            BlockHeader head = ledger.head().header();
+            Lineage lineage = ledger.lineage();
+            replica.accept(core -> core.restored(snapshot, head, lineage));
         }
         runHeldBack();
         reportShortfall();

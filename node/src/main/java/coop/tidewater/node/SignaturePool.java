@@ -7,7 +7,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Evidence;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Comparator;
 import java.util.List;
@@ -35,7 +35,7 @@ final class SignaturePool {
      */
     private final class Check implements Runnable {
         final Event event;
-        final Roster roster;
+        final Committee committee;
         final long rank;
         final Runnable ifGood;
         volatile boolean isTrusted;
@@ -45,9 +45,9 @@ final class SignaturePool {
         /** So many of its first actions have been checked, and are good. */
         volatile int goodActions;
 
-        Check(Event event, Roster roster, long rank, Runnable ifGood) {
+        Check(Event event, Committee committee, long rank, Runnable ifGood) {
             this.event = event;
-            this.roster = roster;
+            this.committee = committee;
             this.rank = rank;
             this.ifGood = ifGood;
         }
@@ -74,8 +74,8 @@ final class SignaturePool {
 
         private void attempt() {
             owner = Thread.currentThread();
-            var attempt = new Attempt(spotChecker.of(event, roster));
-            CheckedEvent checked = CheckedEvent.of(event, network, roster, attempt);
+            var attempt = new Attempt(spotChecker.of(event, committee.roster()));
+            CheckedEvent checked = CheckedEvent.of(event, committee, attempt);
             if (!attempt.isGivenUp) {
                 verdicts = checked;
                 // A node vouches only for what it has checked itself, or liars' words would count twice.
@@ -142,14 +142,14 @@ final class SignaturePool {
         this.threads = threads;
     }
 
-    void check(Event event, Roster roster, long rank, Runnable ifGood) {
-        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, rank, ifGood));
+    void check(Event event, Committee committee, long rank, Runnable ifGood) {
+        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, committee, rank, ifGood));
         offer(ranked, check);
     }
 
     /** Only reads the actions, and checks a few. */
-    void trust(Event event, Roster roster) {
-        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, roster, 0, () -> {}));
+    void trust(Event event, Committee committee) {
+        Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, committee, 0, () -> {}));
         check.isTrusted = true;
         if (check.owner == null) {
             offer(urgent, check);
@@ -182,11 +182,11 @@ final class SignaturePool {
      * Waits for the events' verdicts. While one is still in the queue it lends a hand, but with whatever is first there:
      * if every node that is short of time turned to the same oldest events, each of those would be checked by all.
      */
-    List<CheckedEvent> finish(List<Event> events, Roster roster) {
+    List<CheckedEvent> finish(List<Event> events, Committee committee) {
         applier = Thread.currentThread();
         for (Event event : events) {
             if (!event.payload().isEmpty() && !checks.containsKey(event.ref())) {
-                check(event, roster, 0, () -> {});
+                check(event, committee, 0, () -> {});
             }
         }
         for (Event event : events) {
@@ -199,12 +199,12 @@ final class SignaturePool {
                 .map(event -> checks.get(event.ref()))
                 .filter(Objects::nonNull)
                 .forEach(Check::run);
-        return events.stream().map(event -> take(event, roster)).toList();
+        return events.stream().map(event -> take(event, committee)).toList();
     }
 
-    private CheckedEvent take(Event event, Roster roster) {
+    private CheckedEvent take(Event event, Committee committee) {
         Check check = checks.remove(event.ref());
-        return check == null ? CheckedEvent.of(event, network, roster) : check.complete();
+        return check == null ? CheckedEvent.of(event, committee) : check.complete();
     }
 
     /** Gives up on events of earlier epochs, and on those below this round. For the thread that calls finish. */

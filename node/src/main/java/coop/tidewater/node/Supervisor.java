@@ -148,7 +148,11 @@ final class Supervisor implements AutoCloseable {
             if (failure instanceof DivergenceException divergence) {
                 data.raiseFirstOpenEpoch(divergence.firstOpenEpoch());
             }
-            return "the evidence is in " + data.keepEvidence(String.valueOf(failure.getMessage()))
+            Path evidence = data.keepEvidence(String.valueOf(failure.getMessage()));
+            if (failure instanceof DivergenceException divergence && divergence.isInTheLog()) {
+                Recovery.abandonLog(config, data, divergence.firstOpenEpoch());
+            }
+            return "the evidence is in " + evidence
                     + (distrustsDisk ? ", and the ledger in " + data.setLedgerAside() : "");
         });
     }

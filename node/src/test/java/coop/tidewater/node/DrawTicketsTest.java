@@ -11,6 +11,8 @@ import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
@@ -51,7 +53,14 @@ class DrawTicketsTest {
     @Test
     void itTravelsInBothFormsOfAnEvent() {
         Event event = Event.create(
-                Hash.ZERO, 0, LATE_WITNESS, List.of(), 1, ticket, Payload.EMPTY, new KeySigner(keysOf(0))::signEvent);
+                Hash.ZERO,
+                EpochId.first(Hash.ZERO),
+                LATE_WITNESS,
+                List.of(),
+                1,
+                ticket,
+                Payload.EMPTY,
+                new KeySigner(keysOf(0))::signEvent);
         for (CompactEvent sent : List.of(CompactEvent.bare(event), CompactEvent.whole(event))) {
             var out = new Encoder();
             sent.encode(out);
@@ -61,7 +70,7 @@ class DrawTicketsTest {
     }
 
     private DrawTickets ticketsAt(int node) {
-        return new DrawTickets(Hash.ZERO, roster, new KeySigner(keysOf(node)), new Counters());
+        return new DrawTickets(Committee.first(Hash.ZERO, roster), new KeySigner(keysOf(node)), new Counters());
     }
 
     private static Seat seatOf(int node) {

@@ -24,6 +24,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import java.io.IOException;
@@ -107,11 +108,12 @@ class ForgedCopyTest {
             invented = founding.finish("invented", roster, Genesis.Discipline.STANDARD);
         }
         Ledger ledger = Ledger.open(invented, store, Runnable::run, new Cadence(1, 1, 1, 1));
+        Committee committee = Committee.first(genesis.hash(), roster);
         for (int epoch = 0; epoch < epochs; epoch++) {
             BlockHeader header = ledger.restart(Hash.ZERO).header();
-            var shares = keys.stream()
-                    .map(key -> key.blockKey().sign(header.hash(genesis.hash())))
-                    .toList();
+            Hash message = committee.shareMessage(header);
+            committee = committee.after(header, ledger.roster());
+            var shares = keys.stream().map(key -> key.blockKey().sign(message)).toList();
             ledger.certify(new CertifiedHeader(
                     header,
                     new Certificate(

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.Effects;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class HaltTest {
             });
             Event large = Event.create(
                     network.genesis.hash(),
-                    0,
+                    EpochId.first(network.genesis.hash()),
                     new Slot(1, 0, 0),
                     List.of(),
                     0,

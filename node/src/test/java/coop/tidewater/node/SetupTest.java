@@ -16,6 +16,7 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -177,7 +178,7 @@ class SetupTest {
                 log.append(
                         Event.create(
                                 hash,
-                                epoch,
+                                new EpochId(epoch, hash),
                                 new Slot(0, 0, 0),
                                 List.of(),
                                 1,

@@ -11,6 +11,8 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -35,6 +37,7 @@ class SignaturePoolTest {
                     .asString()));
     private static final Hash NETWORK = GENESIS.hash();
     private static final Roster ROSTER = GENESIS.roster();
+    private static final Committee COMMITTEE = Committee.of(GENESIS);
     private static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
     private static final int THREADS = 2;
 
@@ -49,7 +52,7 @@ class SignaturePoolTest {
     void vouchesOnlyForWhatItHasCheckedAndFoundGood() {
         Event good = check(0, NETWORK);
         check(1, Hash.ZERO);
-        pool.trust(check(2, NETWORK), ROSTER);
+        pool.trust(check(2, NETWORK), COMMITTEE);
 
         takeAllTurns();
 
@@ -58,7 +61,8 @@ class SignaturePoolTest {
 
     @Test
     void anEventThatNoThreadHasReachedIsCheckedWhenItIsApplied() {
-        CheckedEvent checked = pool.finish(List.of(check(0, Hash.ZERO)), ROSTER).getFirst();
+        CheckedEvent checked =
+                pool.finish(List.of(check(0, Hash.ZERO)), COMMITTEE).getFirst();
 
         assertThat(checked.actions()).isEmpty();
         assertThat(checked.evidence()).hasSize(1);
@@ -80,11 +84,11 @@ class SignaturePoolTest {
                 NETWORK, new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, halts::add), turns::add, 1);
         Event forged = check(0, Hash.ZERO);
         turns.clear();
-        starved.check(forged, ROSTER, 0, () -> vouchedFor.add(forged));
+        starved.check(forged, COMMITTEE, 0, () -> vouchedFor.add(forged));
         Thread humble = Thread.ofPlatform().start(turns.remove());
         begun.acquire();
 
-        CheckedEvent checked = starved.finish(List.of(forged), ROSTER).getFirst();
+        CheckedEvent checked = starved.finish(List.of(forged), COMMITTEE).getFirst();
         goOn.release();
         humble.join();
 
@@ -98,9 +102,9 @@ class SignaturePoolTest {
             Event passedOver = check(2 * round, NETWORK);
             Event newest = check(2 * round + 1, NETWORK);
             turns.remove().run();
-            pool.trust(passedOver, ROSTER);
+            pool.trust(passedOver, COMMITTEE);
             turns.remove().run();
-            pool.finish(List.of(passedOver, newest), ROSTER);
+            pool.finish(List.of(passedOver, newest), COMMITTEE);
             pool.forgetBelow(0, 0);
         }
 
@@ -111,8 +115,8 @@ class SignaturePoolTest {
     void threadsThatGetNoTimeAtAllHaveOneTurnEachWaiting() {
         for (int round = 0; round < 20; round++) {
             Event event = check(round, NETWORK);
-            pool.trust(event, ROSTER);
-            pool.finish(List.of(event), ROSTER);
+            pool.trust(event, COMMITTEE);
+            pool.finish(List.of(event), COMMITTEE);
             pool.forgetBelow(0, 0);
         }
         assertThat(turns).hasSize(THREADS);
@@ -149,9 +153,15 @@ class SignaturePoolTest {
         Action action = Action.sign(signedFor, 0, KEY, 1, new Operation.Transfer(1, 1));
         Payload payload = Payload.of(Collections.nCopies(actions, action.toItem()));
         Event event = Event.create(
-                NETWORK, 0, new Slot(creator, 0, 0), List.of(), 1, payload, hash -> KEY.sign(hash.bytes()));
-        pool.trust(event, ROSTER);
-        return pool.finish(List.of(event), ROSTER).getFirst();
+                NETWORK,
+                EpochId.first(NETWORK),
+                new Slot(creator, 0, 0),
+                List.of(),
+                1,
+                payload,
+                hash -> KEY.sign(hash.bytes()));
+        pool.trust(event, COMMITTEE);
+        return pool.finish(List.of(event), COMMITTEE).getFirst();
     }
 
     private void takeAllTurns() {
@@ -163,9 +173,15 @@ class SignaturePoolTest {
     private Event check(int round, Hash signedFor) {
         Action action = Action.sign(signedFor, 0, KEY, round + 1L, new Operation.Transfer(1, 1));
         Payload payload = Payload.of(List.of(action.toItem()));
-        Event event =
-                Event.create(NETWORK, 0, new Slot(0, round, 0), List.of(), 1, payload, hash -> KEY.sign(hash.bytes()));
-        pool.check(event, ROSTER, -round, () -> vouchedFor.add(event));
+        Event event = Event.create(
+                NETWORK,
+                EpochId.first(NETWORK),
+                new Slot(0, round, 0),
+                List.of(),
+                1,
+                payload,
+                hash -> KEY.sign(hash.bytes()));
+        pool.check(event, COMMITTEE, -round, () -> vouchedFor.add(event));
         return event;
     }
 }

@@ -1,8 +1,10 @@
 package coop.tidewater.replica;
 
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.BlsPublicKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Clock;
@@ -53,6 +55,7 @@ public final class TestNode implements Clock {
     public final SendQueue sendQueue = new SendQueue(effects, this);
     public final LinkEstimate link = sendQueue.link();
     public final Roster roster;
+    public final Lineage lineage;
     public final Peers peers;
 
     private long nowMillis;
@@ -61,6 +64,7 @@ public final class TestNode implements Clock {
         List<Seat> seats =
                 IntStream.range(0, rosterSize).mapToObj(TestNode::seat).toList();
         roster = new Roster(0, seats);
+        lineage = Lineage.of(new Genesis("test", roster, 0, Genesis.Discipline.STANDARD, Hash.ZERO));
         peers = new Peers(roster, 0, reputation, sendQueue, new SplittableRandom(1));
         seats.stream().skip(1).forEach(seat -> peers.connected(seat.id(), seat.nodeKey()));
         link.configure(Pace.TARGET_UPLINK_BYTES_PER_SECOND);

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
@@ -114,7 +115,9 @@ public final class Flooder implements Middleman {
         long[] tips = IntStream.range(0, insider.roster().size())
                 .mapToLong(creator -> Slot.pack(creator, round, random.nextInt(8)))
                 .toArray();
-        long epoch = Math.max(0, newest.epoch() + random.nextInt(-1, 2));
+        var epoch = new EpochId(
+                Math.max(0, newest.epoch() + random.nextInt(-1, 2)),
+                newest.epochId().hash());
         return new Message.Status(
                 epoch,
                 random.nextInt(1 << 20),

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.ReplicaSettings;
@@ -22,7 +23,11 @@ public interface Insider {
     /** The id of the node's seat. */
     int self();
 
-    Roster roster();
+    Committee committee();
+
+    default Roster roster() {
+        return committee().roster();
+    }
 
     ReplicaSettings settings();
 
@@ -47,7 +52,7 @@ public interface Insider {
     }
 
     default Event sign(Slot slot, List<EventRef> parents, long timeMillis, Payload payload) {
-        return Event.create(network(), roster().epoch(), slot, parents, timeMillis, payload, this::sign);
+        return Event.create(network(), committee().id(), slot, parents, timeMillis, payload, this::sign);
     }
 
     default void sendToAll(Message message) {

@@ -14,7 +14,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
@@ -46,7 +46,7 @@ public final class LyingNode implements Tap, Insider {
     private volatile Optional<Order> obeyed = Optional.empty();
     private final FalseClock clock = new FalseClock();
     private volatile @Nullable Parts parts;
-    private @Nullable Roster roster;
+    private @Nullable Committee committee;
     private boolean hasLied;
     private long withheldMark;
 
@@ -106,7 +106,7 @@ public final class LyingNode implements Tap, Insider {
     @Override
     public Effects effects(Parts real) {
         parts = real;
-        roster = real.start().roster();
+        committee = real.start().lineage().newest();
         return (Effects) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Effects.class},
@@ -124,7 +124,7 @@ public final class LyingNode implements Tap, Insider {
                 }
             }
             case "log" -> middleman.logged((Event) arguments[0]);
-            case "enter" -> roster = (Roster) arguments[0];
+            case "enter" -> committee = (Committee) arguments[0];
             case "sync" -> withheldMark = middleman.gagsReplica() ? (long) arguments[0] : 0;
             default -> {}
         }
@@ -205,8 +205,8 @@ public final class LyingNode implements Tap, Insider {
     }
 
     @Override
-    public Roster roster() {
-        return Objects.requireNonNull(roster);
+    public Committee committee() {
+        return Objects.requireNonNull(committee);
     }
 
     @Override

@@ -64,7 +64,7 @@ public enum Twist {
             case PAYLOAD_WITHHELD ->
                 Event.create(
                         insider.network(),
-                        event.epoch(),
+                        event.epochId(),
                         event.slot(),
                         event.parents(),
                         event.timeMillis(),
@@ -73,7 +73,7 @@ public enum Twist {
             case FALSE_TICKET ->
                 Event.create(
                         insider.network(),
-                        event.epoch(),
+                        event.epochId(),
                         event.slot(),
                         event.parents(),
                         event.timeMillis(),

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.wire.Message;
 import java.util.BitSet;
@@ -22,7 +23,7 @@ final class PlayedChain {
     private static final int MEAN_JOURNEY_MILLIS = 45;
 
     private final Ledger ledger;
-    private final Hash network;
+    private final Committee committee;
     private final Roster roster;
     private final List<PlayedNode> nodes;
     private final int journeyMillis;
@@ -38,7 +39,7 @@ final class PlayedChain {
             Worker signer,
             Consumer<Receipts> certified) {
         this.ledger = ledger;
-        this.network = ledger.genesis().hash();
+        this.committee = ledger.committee();
         this.roster = ledger.roster();
         this.nodes = nodes;
         this.journeyMillis = wide ? MEAN_JOURNEY_MILLIS : 0;
@@ -51,7 +52,7 @@ final class PlayedChain {
     void ordered(OrderedRound round) {
         applier.execute(() -> {
             List<CheckedEvent> events = round.events().stream()
-                    .map(event -> CheckedEvent.of(event, network, roster, _ -> true))
+                    .map(event -> CheckedEvent.of(event, committee, _ -> true))
                     .toList();
             BlockHeader header = ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
                     .orElseThrow()
@@ -61,7 +62,7 @@ final class PlayedChain {
     }
 
     private void sign(BlockHeader header) {
-        Hash hash = header.hash(network);
+        Hash hash = committee.shareMessage(header);
         long certifiedHeight = ledger.certified().header().height();
         List<BlsSignature> shares = nodes.parallelStream()
                 .map(node -> {

@@ -77,7 +77,7 @@ final class PlayedGossip {
 
     void sendStatus(PlayedNode node) {
         node.send(new Message.Status(
-                ledger.roster().epoch(),
+                ledger.committee().id(),
                 ledger.certified().header().height(),
                 graph.highestRound(),
                 graph.tipsAt(node),

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
@@ -76,7 +77,7 @@ final class PlayedGraph {
                 node.unload(index < EventLimits.FREE_EVENTS_PER_ROUND ? EventLimits.maxPayloadBytes(roster.size()) : 0);
         Event event = Event.create(
                 network,
-                roster.epoch(),
+                EpochId.first(network),
                 new Slot(node.id, round, index),
                 parents,
                 System.currentTimeMillis(),

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Pace;
@@ -87,7 +88,7 @@ public final class PlayedNodes implements AutoCloseable {
         for (NodeConfig config : configs) {
             NodeKeys keys = NodeKeys.read(config.keyFile());
             var pair = new Roster(roster.epoch(), List.of(roster.seat(REAL_NODE), roster.seat(config.id())));
-            var link = new Mesh(config, keys.nodeKey(), genesis.hash(), pair, new Ear(nodes.size()));
+            var link = new Mesh(config, keys.nodeKey(), Committee.first(genesis.hash(), pair), new Ear(nodes.size()));
             nodes.add(new PlayedNode(config.id(), keys, link, roster.size()));
         }
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

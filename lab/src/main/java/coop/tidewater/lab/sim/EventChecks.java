@@ -4,7 +4,7 @@ import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Evidence;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,22 +19,22 @@ final class EventChecks {
         this.network = network;
     }
 
-    boolean isGood(Event event, Roster roster) {
-        return of(event, roster).isGood();
+    boolean isGood(Event event, Committee committee) {
+        return of(event, committee).isGood();
     }
 
     /** The rows of its batches of payments. */
-    int payments(Event event, Roster roster) {
-        return event.payload().isEmpty() ? 0 : of(event, roster).payments();
+    int payments(Event event, Committee committee) {
+        return event.payload().isEmpty() ? 0 : of(event, committee).payments();
     }
 
-    private Verdict of(Event event, Roster roster) {
+    private Verdict of(Event event, Committee committee) {
         Verdict known = byEvent.get(event.hash());
-        return known != null ? known : byEvent.computeIfAbsent(event.hash(), _ -> read(event, roster));
+        return known != null ? known : byEvent.computeIfAbsent(event.hash(), _ -> read(event, committee));
     }
 
-    private Verdict read(Event event, Roster roster) {
-        CheckedEvent checked = StandInSigner.checker(network).apply(event, roster);
+    private Verdict read(Event event, Committee committee) {
+        CheckedEvent checked = StandInSigner.checker(network).apply(event, committee);
         return new Verdict(
                 checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance),
                 checked.actions().stream()

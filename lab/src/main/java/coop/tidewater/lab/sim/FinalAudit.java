@@ -95,7 +95,7 @@ final class FinalAudit {
 
     /** What the header leaves open. A forger may have given two nodes different signatures, but both must be valid. */
     private static List<Long> proofsIn(Block block) {
-        return block.forgedEvents().stream()
+        return block.openSignatures(Hash.ZERO).stream()
                 .map(event -> StandInSigner.tagOf(event.signature()))
                 .toList();
     }

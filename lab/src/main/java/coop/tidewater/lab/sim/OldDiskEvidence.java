@@ -38,7 +38,7 @@ final class OldDiskEvidence {
     }
 
     void heard(int peer, Message message, Roster roster, long nowMillis) {
-        if (message instanceof Message.Status status && status.epoch() == roster.epoch()) {
+        if (message instanceof Message.Status status && status.epoch().number() == roster.epoch()) {
             firstAnswerMillis.putIfAbsent(creator(roster, peer), nowMillis);
             Arrays.stream(status.tips()).forEach(tip -> heardOf(tip, roster));
         } else if (message instanceof CompactEvent compact && compact.epoch() == roster.epoch()) {

@@ -4,7 +4,7 @@ import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Item;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.wire.Message;
@@ -24,10 +24,8 @@ record SimulatedInsider(World world, Machine machine) implements Insider {
     }
 
     @Override
-    public Roster roster() {
-        return machine.process()
-                .map(SimulatedNode::roster)
-                .orElse(world.genesis().roster());
+    public Committee committee() {
+        return machine.process().map(SimulatedNode::committee).orElseGet(() -> Committee.of(world.genesis()));
     }
 
     @Override

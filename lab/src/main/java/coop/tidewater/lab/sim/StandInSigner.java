@@ -13,7 +13,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.CheckedItem;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.wire.Encoder;
@@ -47,11 +47,11 @@ record StandInSigner(Seat seat) implements Signer {
     }
 
     /** The ledger's own check of an event, but for the signatures. */
-    static BiFunction<Event, Roster, CheckedEvent> checker(Hash network) {
+    static BiFunction<Event, Committee, CheckedEvent> checker(Hash network) {
         BiPredicate<Seat, SignedHeader> hasSigned = (seat, event) ->
                 new StandInSigner(seat).isEventSignedBy(seat, event.header().hash(network), event.signature());
-        return (event, roster) -> CheckedEvent.of(
-                event, roster, item -> CheckedItem.of(item, roster, StandInSigner::verifies, hasSigned));
+        return (event, committee) -> CheckedEvent.byItem(
+                event, committee, item -> CheckedItem.of(item, committee, StandInSigner::verifies, hasSigned));
     }
 
     static PublicKey keyOf(long account) {

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -72,7 +73,8 @@ final class WideGraph {
                 ? own.getLast().slot().index() + 1
                 : 0;
         var slot = new Slot(creator, round, index);
-        Event event = Event.create(Hash.ZERO, 0, slot, parents, nowMillis + face, Payload.EMPTY, _ -> BLANK);
+        Event event = Event.create(
+                Hash.ZERO, EpochId.first(Hash.ZERO), slot, parents, nowMillis + face, Payload.EMPTY, _ -> BLANK);
         if (graph.add(event) != Admission.ADDED) {
             throw new IllegalStateException(event + " was not admitted");
         }

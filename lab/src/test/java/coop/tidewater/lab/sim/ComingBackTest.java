@@ -204,14 +204,14 @@ class ComingBackTest {
         Middleman tap = new Middleman() {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
-                if (!(message instanceof Message.Status status && status.epoch() == 0 && peer != 1)) {
+                if (!(message instanceof Message.Status status && status.epoch().number() == 0 && peer != 1)) {
                     replica.pass(peer, message);
                 }
             }
 
             @Override
             public void outgoing(int peer, Message message, Channel links) {
-                if (message instanceof Message.Status status && status.epoch() == 1) {
+                if (message instanceof Message.Status status && status.epoch().number() == 1) {
                     isWitness.add(status.isWitness());
                 }
                 links.pass(peer, message);

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ class TwoBehindRoutersTest {
     @Test
     void butNotOnAnOldAnswer() {
         assertThat(blocksIfPassedOnAs(message -> switch (message) {
-                    case Message.Question(long epoch, int asker, int asked, long _) ->
+                    case Message.Question(EpochId epoch, int asker, int asked, long _) ->
                         new Message.Question(epoch, asker, asked, 7);
                     default -> message;
                 }))

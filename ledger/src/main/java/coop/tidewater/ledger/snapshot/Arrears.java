@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.snapshot;
 
-import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.protocol.roster.Roster;
 import java.util.Optional;
 
 /** What a ledger lacks of the blocks, lines and posts that are not released. Only the nodes keep those, so each must have its copy. */
@@ -12,15 +10,9 @@ public record Arrears(Optional<Gap> gap, Optional<Unlined> lines, boolean lacksP
     /**
      * The oldest blocks that a snapshot took the ledger past, and that it has yet to fetch.
      *
-     * @param roster certified all from the first to the last
      * @param blocksLeft here and after these
-     * @param end of that roster's epoch, if it has ended
      */
-    public record Gap(long firstHeight, long lastHeight, Roster roster, long blocksLeft, Optional<EpochChange> end) {
-        public Gap(long firstHeight, long lastHeight, Roster roster, long blocksLeft) {
-            this(firstHeight, lastHeight, roster, blocksLeft, Optional.empty());
-        }
-    }
+    public record Gap(long firstHeight, long lastHeight, long blocksLeft) {}
 
     /**
      * The newest few blocks that the ledger has fetched, and whose lines it cannot write until it is told where the accounts' chains stood

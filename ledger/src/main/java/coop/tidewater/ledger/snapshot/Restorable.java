@@ -4,6 +4,7 @@ import coop.tidewater.ledger.Applied;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Lineage;
 import java.util.List;
 
 /** A ledger as it takes its state from peers. Only its writer calls this. */
@@ -38,4 +39,7 @@ public interface Restorable {
 
     /** The newest certified block, and the roster after it. */
     Applied head();
+
+    /** The epochs up to that of the block after the {@link #head()}. */
+    Lineage lineage();
 }

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +29,24 @@ public final class LastSigned {
     /** Overwritten in place and within one sector, so that it takes one write and no change of the file's length. */
     private static final int FILE_BYTES = 256;
 
-    private record Place(long epoch, long packedSlot) {
-        static final Place NOTHING = new Place(0, -1);
+    /** @param identity the hash of its epoch's {@link EpochId}. Zeros if that is not known, as in the first version's files */
+    private record Place(long epoch, Hash identity, long packedSlot) {
+        static final Place NOTHING = new Place(0, Hash.ZERO, -1);
 
         static Place of(@Nullable Event event) {
             return event == null
                     ? NOTHING
-                    : new Place(event.epoch(), event.ref().packedSlot());
+                    : new Place(
+                            event.epoch(), event.epochId().hash(), event.ref().packedSlot());
+        }
+
+        /** Whether the two are in different epochs of one number. Neither then says anything of the other. */
+        boolean isRivalOf(Place other) {
+            return epoch == other.epoch && !identity.equals(other.identity) && packedSlot >= 0 && other.packedSlot >= 0;
         }
 
         boolean isBefore(Place other) {
-            return epoch < other.epoch || (epoch == other.epoch && packedSlot < other.packedSlot);
+            return epoch < other.epoch || (epoch == other.epoch && packedSlot < other.packedSlot && !isRivalOf(other));
         }
     }
 
@@ -71,11 +79,17 @@ public final class LastSigned {
         byte[] bytes = Files.exists(record.file) ? Files.readAllBytes(record.file) : new byte[0];
         try {
             var in = new Decoder(bytes);
-            var found = new Place(in.varint(), in.varint() - 1);
+            long epoch = in.varint();
+            long packedSlot = in.varint() - 1;
             var restart = new Restart(in.varint(), in.flag() ? Optional.of(Hash.decode(in)) : Optional.empty());
-            if (Arrays.equals(bytes, record.encode(found, restart))) {
-                record.place = found;
-                record.restart = restart;
+            PublicKey.decode(in);
+            // Without an identity the checksum comes next.
+            for (Hash identity : List.of(Hash.decode(in), Hash.ZERO)) {
+                var found = new Place(epoch, identity, packedSlot);
+                if (Arrays.equals(bytes, record.encode(found, restart))) {
+                    record.place = found;
+                    record.restart = restart;
+                }
             }
         } catch (MalformedException damaged) {
             // It stays unknown.
@@ -94,7 +108,9 @@ public final class LastSigned {
 
     /** Whether a log with this as its newest own event holds all that the key has ever shown to anyone. */
     public boolean isCoveredBy(@Nullable Event logged) {
-        return place != null && !Place.of(logged).isBefore(place);
+        return place != null
+                && !Place.of(logged).isBefore(place)
+                && !Place.of(logged).isRivalOf(place);
     }
 
     /** A crash may have come between the log and this file. The node is about to show that event, so it must count. */
@@ -106,7 +122,10 @@ public final class LastSigned {
 
     /** The guard never allows this while fewer than a third are faulty. Beyond that bound, a halt is better than a fork. */
     public void requireNew(Event own) {
-        if (place != null && place.epoch == own.epoch() && !place.isBefore(Place.of(own))) {
+        if (place != null
+                && place.identity.equals(own.epochId().hash())
+                && place.epoch == own.epoch()
+                && !place.isBefore(Place.of(own))) {
             throw new IllegalStateException(
                     "this node was about to show " + own + ", but " + file + " says that it has signed later");
         }
@@ -114,8 +133,15 @@ public final class LastSigned {
 
     /** The event is in the log, which is synced, and nobody has seen it yet. A restored node may sign in an earlier epoch than its last. */
     public void advanceTo(Event own) throws IOException {
-        if (place == null || place.isBefore(Place.of(own))) {
+        if (place == null || place.isBefore(Place.of(own)) || place.isRivalOf(Place.of(own))) {
             write(Place.of(own));
+        }
+    }
+
+    /** A rescue has given up the node's epochs from this one on. No log covers what is left of the record, until the key signs again. */
+    public void abandonFrom(long epoch) throws IOException {
+        if (hasRunIn(epoch)) {
+            write(new Place(epoch, Hash.ZERO, 0));
         }
     }
 
@@ -183,6 +209,9 @@ public final class LastSigned {
         out.varint(last.firstEpoch).flag(last.block.isPresent());
         last.block.ifPresent(block -> block.encode(out));
         key.encode(out);
+        if (!signed.identity.equals(Hash.ZERO)) {
+            signed.identity.encode(out);
+        }
         Hash.of(out).encode(out);
         return Arrays.copyOf(out.toBytes(), FILE_BYTES);
     }

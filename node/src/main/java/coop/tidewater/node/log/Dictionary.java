@@ -7,6 +7,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -31,8 +32,17 @@ final class Dictionary {
     /** Where in that list to look for a slot. It is asked 800,000 times a second, so it is no hash table. */
     private int[] places = {};
 
+    /** Of the last event. It is spelled out whenever it changes. */
+    private EpochId epoch = EpochId.first(Hash.ZERO);
+
     void write(Event event, Encoder out) {
-        event.slot().encode(out.varint(event.epoch()));
+        boolean isSameEpoch = event.epochId().equals(epoch);
+        epoch = event.epochId();
+        out.flag(isSameEpoch);
+        if (!isSameEpoch) {
+            epoch.encode(out);
+        }
+        event.slot().encode(out);
         DrawTicket.encodeOptional(event.ticket(), out.varint(event.timeMillis()));
         event.signature().encode(out);
         event.payload().encode(out.list(event.parents(), this::writeParent));
@@ -40,7 +50,7 @@ final class Dictionary {
     }
 
     Event read(Decoder in, Hash network) {
-        long epoch = in.varint();
+        epoch = in.flag() ? epoch : EpochId.decode(in);
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
         Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);

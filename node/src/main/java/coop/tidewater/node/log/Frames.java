@@ -2,6 +2,7 @@ package coop.tidewater.node.log;
 
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.zip.CRC32C;
  * torn, and damage with anything written after it is corruption.
  *
  * <pre>
- * header: "commons1" | salt (8) | checksum of the salt (4)
+ * header: "commons2" | salt (8) | checksum of both (4)
  * frame:  length (4) | checksum of the body (4) | checksum of those, the salt and the frame's offset (4) | body
  * </pre>
  *
@@ -22,7 +23,7 @@ import java.util.zip.CRC32C;
 final class Frames {
     static final int HEADER_BYTES = 20;
     private static final int FRAME_HEAD_BYTES = 12;
-    private static final long MAGIC = 0x636f6d6d6f6e7331L;
+    private static final long MAGIC = 0x636f6d6d6f6e7332L;
 
     private Frames() {}
 
@@ -33,7 +34,7 @@ final class Frames {
         return ByteBuffer.allocate(HEADER_BYTES)
                 .putLong(MAGIC)
                 .putLong(salt)
-                .putInt(seal(salt, 0, 0))
+                .putInt(seal(salt, 0, MAGIC))
                 .array();
     }
 
@@ -46,11 +47,14 @@ final class Frames {
                 .array();
     }
 
-    static Contents read(byte[] bytes, String name) throws CorruptLogException {
+    static Contents read(byte[] bytes, String name) throws IOException {
         ByteBuffer file = ByteBuffer.wrap(bytes);
+        if (bytes.length >= HEADER_BYTES && isOfAnotherVersion(file)) {
+            throw new IOException(name + " is a sound event log, but of another version than this release writes");
+        }
         if (bytes.length < HEADER_BYTES || !file.slice(0, HEADER_BYTES).equals(expectedHeader(file))) {
             if (bytes.length > HEADER_BYTES) {
-                throw new CorruptLogException(name, "has a damaged header, or one of another version");
+                throw new CorruptLogException(name, "has a damaged header");
             }
             return new Contents(List.of(), 0);
         }
@@ -89,6 +93,12 @@ final class Frames {
         int start = offset + FRAME_HEAD_BYTES;
         return length <= file.limit() - start
                 && file.getInt(offset + Integer.BYTES) == checksum(file.array(), file.arrayOffset() + start, length);
+    }
+
+    /** The first version's checksum left its magic out. */
+    private static boolean isOfAnotherVersion(ByteBuffer file) {
+        long magic = file.getLong(0);
+        return magic != MAGIC && file.getInt(2 * Long.BYTES) == seal(saltOf(file), 0, magic == MAGIC - 1 ? 0 : magic);
     }
 
     private static ByteBuffer expectedHeader(ByteBuffer file) {

@@ -2,9 +2,8 @@ package coop.tidewater.node.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.replica.wire.Message;
@@ -44,7 +43,7 @@ final class Bearings {
     }
 
     private final Mesh mesh;
-    private final Hash network;
+
     private final EventLoop loop;
     private final Executor checks;
     private final Map<Link, List<Message.Slice>> answers = new HashMap<>();
@@ -57,9 +56,9 @@ final class Bearings {
     private volatile boolean hasEnoughPeers;
     private volatile long hadEnoughPeersNanos = System.nanoTime();
 
-    Bearings(Mesh mesh, Hash network, EventLoop loop, Executor checks) {
+    Bearings(Mesh mesh, EventLoop loop, Executor checks) {
         this.mesh = mesh;
-        this.network = network;
+
         this.loop = loop;
         this.checks = checks;
     }
@@ -117,9 +116,9 @@ final class Bearings {
         answer.add(slice);
         if (slice.isLast() && deadline.cancel(false)) {
             answers.remove(guide);
-            Roster known = mesh.roster();
+            Committee known = mesh.committee();
             checks.execute(() -> {
-                Roster newest = newestAfter(known, changesIn(answer));
+                Committee newest = newestAfter(known, changesIn(answer));
                 mesh.execute(() -> learn(guide, newest));
             });
         }
@@ -133,21 +132,21 @@ final class Bearings {
         }
     }
 
-    private Roster newestAfter(Roster known, List<EpochChange> changes) {
-        Roster newest = known;
+    private Committee newestAfter(Committee known, List<EpochChange> changes) {
+        Committee newest = known;
         for (EpochChange change : changes) {
-            if (change.next().epoch() > newest.epoch()) {
-                if (!change.follows(network, newest)) {
+            if (change.next().epoch() > newest.id().number()) {
+                if (!change.fits(newest.roster()) || !newest.certifies(change.lastBlock())) {
                     break;
                 }
-                newest = change.next();
+                newest = newest.after(change.lastBlock().header(), change.next());
             }
         }
         return newest;
     }
 
-    private void learn(Link guide, Roster newest) {
-        if (newest.epoch() > mesh.roster().epoch()) {
+    private void learn(Link guide, Committee newest) {
+        if (newest.id().number() > mesh.roster().epoch()) {
             mesh.adopt(newest);
             ask(guide);
         } else {

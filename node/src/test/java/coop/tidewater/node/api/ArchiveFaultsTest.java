@@ -24,6 +24,7 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
@@ -274,13 +275,13 @@ class ArchiveFaultsTest extends WithAnArchive {
         Action post = node.sign(0, Operation.Publish.of(ScriptedNode.SQUARE, text.getBytes(UTF_8)));
         Event event = Event.create(
                 node.network,
-                0,
+                EpochId.first(node.network),
                 new Slot(3, 0, 0),
                 List.of(),
                 node.timeMillis,
                 Payload.of(List.of(post.toItem(), new Item(new byte[] {1}))),
                 hash -> ScriptedNode.keysOf(3).nodeKey().sign(hash.bytes()));
-        long number = node.order(CheckedEvent.of(event, node.network, node.ledger.roster()))
+        long number = node.order(CheckedEvent.of(event, node.ledger.committee()))
                 .outcome(0)
                 .created()
                 .orElseThrow();

@@ -33,6 +33,7 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Encoder;
@@ -287,13 +288,13 @@ class LyingNodeTest {
     void theProofThatANodeLiedCanBeExportedAndFramesNobodyElse() {
         Event forged = Event.create(
                 node.network,
-                0,
+                EpochId.first(node.network),
                 new Slot(2, 0, 0),
                 List.of(),
                 0,
                 Payload.of(List.of(new Item(new byte[] {1}))),
                 hash -> ScriptedNode.keysOf(2).nodeKey().sign(hash.bytes()));
-        node.order(CheckedEvent.of(forged, node.network, node.ledger.roster()));
+        node.order(CheckedEvent.of(forged, node.ledger.committee()));
         byte[] file;
         try (var client = new LedgerClient(node.network, List.of(node.api.address()))) {
             file = client.evidenceFor(node.ledger.governance().convictions().getFirst())
@@ -312,13 +313,13 @@ class LyingNodeTest {
     void aBlockWithAFalseSignatureInItsEvidenceIsCaught() {
         Event misSigned = Event.create(
                 node.network,
-                0,
+                EpochId.first(node.network),
                 new Slot(2, 0, 0),
                 List.of(),
                 0,
                 Payload.of(List.of(new Item(new byte[] {1}))),
                 hash -> ScriptedNode.keysOf(1).nodeKey().sign(hash.bytes()));
-        node.order(CheckedEvent.of(misSigned, node.network, node.ledger.roster()));
+        node.order(CheckedEvent.of(misSigned, node.ledger.committee()));
 
         assertCaught(new Response.Blocks(node.ledger.blocks(2, 1)), client -> client.blocks(2));
     }

@@ -33,7 +33,6 @@ import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue gives up blocks and pages that the archive has taken. Two nodes stand for the network before it and after it. */
 class RescuedArchiveTest extends WithAnArchive {
@@ -216,7 +215,6 @@ class RescuedArchiveTest extends WithAnArchive {
     }
 
     @Test
-    @ExpectedToFail(value = "archive-20: a block names its epoch by number only", withExceptions = AssertionError.class)
     void norIsABlockOfAnAbandonedEpochBelieved() {
         giveUpTheEndOfAnEpochToo();
         rescue();
@@ -248,7 +246,7 @@ class RescuedArchiveTest extends WithAnArchive {
 
         assertThat(verifier.verified(firstGivenUp)).isEmpty();
         assertThat(verifier.verified(later)).isEmpty();
-        assertThat(after.ledger.vouchesFor(Anchor.of(firstGivenUp))).isFalse();
+        assertThat(after.ledger.lineage().certifies(Anchor.of(firstGivenUp))).isFalse();
         assertThat(verifier.verified(after.ledger.epochChanges(0, 1).getFirst().lastBlock()))
                 .isPresent();
     }

@@ -31,6 +31,8 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -221,10 +223,11 @@ final class ScriptedNode implements Host, AutoCloseable {
     }
 
     CertifiedHeader signed(BlockHeader header, int signerCount) {
+        Committee committee = ledger.lineage().upTo(header.epoch()).newest();
         var signers = new BitSet();
         signers.set(0, signerCount);
         List<BlsSignature> shares = signers.stream()
-                .mapToObj(id -> keysOf(id).blockKey().sign(header.hash(network)))
+                .mapToObj(id -> keysOf(id).blockKey().sign(committee.shareMessage(header)))
                 .toList();
         return new CertifiedHeader(
                 header, new Certificate(signers, Bls.aggregate(shares).orElseThrow()));
@@ -271,7 +274,13 @@ final class ScriptedNode implements Host, AutoCloseable {
         var graph = new Hashgraph(
                 ledger.roster().size(), Rules.standard(ledger.roster().size()));
         graph.add(Event.create(
-                network, 0, new Slot(0, 0, 0), List.of(), 0, Payload.EMPTY, hash -> KEY.sign(hash.bytes())));
+                network,
+                EpochId.first(network),
+                new Slot(0, 0, 0),
+                List.of(),
+                0,
+                Payload.EMPTY,
+                hash -> KEY.sign(hash.bytes())));
         return CompletableFuture.completedFuture(GraphSnapshot.of(graph, ledger.roster(), _ -> true));
     }
 

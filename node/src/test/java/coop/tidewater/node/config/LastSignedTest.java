@@ -8,6 +8,7 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ class LastSignedTest {
     private Event event(long epoch, long round, int index) {
         return Event.create(
                 Hash.ZERO,
-                epoch,
+                new EpochId(epoch, Hash.ZERO),
                 new Slot(1, round, index),
                 List.of(),
                 0,

@@ -30,6 +30,7 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
@@ -138,7 +139,7 @@ enum FuzzTarget {
 
     private static void item(byte[] input) {
         try {
-            CheckedItem.of(new Item(input), NETWORK, GENESIS.roster());
+            CheckedItem.of(new Item(input), Committee.of(GENESIS));
         } catch (MalformedException e) {
             throw new AssertionError("every item must get a verdict", e);
         }
@@ -167,7 +168,7 @@ enum FuzzTarget {
     private static void blockBody(byte[] input) {
         BlockBody body = canonical(input, BlockBody::decode, BlockBody::encode);
         body.actionsTree().root();
-        body.evidence().forEach(evidence -> evidence.holds(NETWORK, GENESIS.roster()));
+        body.evidence().forEach(evidence -> evidence.holds(Committee.of(GENESIS)));
     }
 
     private static void requests(byte[] input) {
@@ -199,7 +200,7 @@ enum FuzzTarget {
                 case Response.Value value ->
                     Specimens.QUERIES.forEach(
                             query -> unlessRejected(() -> value.answer().open(query)));
-                case Response.Receipted receipted -> receipted.receipt().holds(NETWORK, GENESIS.roster());
+                case Response.Receipted receipted -> receipted.receipt().holds(Committee.of(GENESIS));
                 default -> {}
             }
         }

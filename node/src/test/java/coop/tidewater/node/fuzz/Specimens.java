@@ -40,6 +40,7 @@ import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Role;
@@ -118,7 +119,7 @@ final class Specimens {
                                         EventRequest.exactly(event.ref()),
                                         new EventRequest(EventRequest.Kind.AFTER, 5, Hash.ZERO))),
                         new Message.Status(
-                                0,
+                                EpochId.first(NETWORK),
                                 7,
                                 9,
                                 Event.slotsOf(event.parents()),
@@ -133,9 +134,9 @@ final class Specimens {
                         new Message.AskHeld(0, event.parents(), true),
                         new Message.Held(0, event.parents(), List.of(event.ref())),
                         new Message.Echo(1),
-                        new Message.Question(0, 1, 2, 3),
+                        new Message.Question(EpochId.first(NETWORK), 1, 2, 3),
                         new Message.Answer(
-                                new Message.Question(0, 1, 2, 3),
+                                new Message.Question(EpochId.first(NETWORK), 1, 2, 3),
                                 9,
                                 Optional.of(event.signedHeader()),
                                 event.signature()),
@@ -253,7 +254,15 @@ final class Specimens {
         Optional<DrawTicket> ticket = slot.round() == 0
                 ? Optional.empty()
                 : Optional.of(new DrawTicket(BlsSignature.of(new byte[BlsSignature.BYTES])));
-        return Event.create(NETWORK, 0, slot, parents, timeMillis, ticket, payload, hash -> KEY.sign(hash.bytes()));
+        return Event.create(
+                NETWORK,
+                EpochId.first(NETWORK),
+                slot,
+                parents,
+                timeMillis,
+                ticket,
+                payload,
+                hash -> KEY.sign(hash.bytes()));
     }
 
     private static Action payment(Hash network) {

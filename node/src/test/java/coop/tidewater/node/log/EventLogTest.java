@@ -12,6 +12,7 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.host.Note;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -166,7 +167,7 @@ class EventLogTest {
                 var ticket = Optional.of(new DrawTicket(BlsSignature.of(new byte[BlsSignature.BYTES])));
                 events.add(Event.create(
                         Hash.ZERO,
-                        0,
+                        EpochId.first(Hash.ZERO),
                         new Slot(creator, round, 0),
                         parents,
                         7,

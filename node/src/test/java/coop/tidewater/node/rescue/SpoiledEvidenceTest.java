@@ -24,6 +24,9 @@ import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.BitSet;
@@ -50,14 +53,14 @@ class SpoiledEvidenceTest {
         Payload nonsense = Payload.of(List.of(new Item(new byte[] {1, 2, 3})));
         Event forgery = Event.create(
                 network,
-                0,
+                EpochId.first(network),
                 new Slot(3, 0, 0),
                 List.of(),
                 2,
                 nonsense,
                 hash -> keys.get(3).nodeKey().sign(hash.bytes()));
         Ledger liars = Ledger.open(genesis, founded.copy());
-        BlockHeader header = liars.apply(0, 0, 2, List.of(CheckedEvent.of(forgery, network, roster)))
+        BlockHeader header = liars.apply(0, 0, 2, List.of(CheckedEvent.of(forgery, Committee.of(genesis))))
                 .orElseThrow()
                 .header();
         var certified = new CertifiedHeader(
@@ -65,12 +68,13 @@ class SpoiledEvidenceTest {
                 new Certificate(
                         BitSet.valueOf(new byte[] {15}),
                         Bls.aggregate(keys.stream()
-                                        .map(key -> key.blockKey().sign(header.hash(network)))
+                                        .map(key -> key.blockKey()
+                                                .sign(Committee.of(genesis).shareMessage(header)))
                                         .toList())
                                 .orElseThrow()));
         liars.certify(certified);
         Block whole = liars.blocks(1, Long.MAX_VALUE).getFirst();
-        assertThat(whole.holds(network, roster)).isTrue();
+        assertThat(Lineage.of(genesis).certifies(whole)).isTrue();
 
         var unsigned = new SignedHeader(forgery.signedHeader().header(), Signature.of(new byte[Signature.BYTES]));
         byte[] spoiled = new BlockBody(
@@ -89,6 +93,6 @@ class SpoiledEvidenceTest {
         new LastBlocks(honest, remains).derive();
         assertThat(honest.blocks(1, Long.MAX_VALUE))
                 .as("the blocks that an honest node now holds for good")
-                .allMatch(block -> block.holds(network, roster), "is as certified");
+                .allMatch(block -> Lineage.of(genesis).certifies(block), "is as certified");
     }
 }

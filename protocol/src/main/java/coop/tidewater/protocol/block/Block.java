@@ -1,14 +1,12 @@
 package coop.tidewater.protocol.block;
 
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A certified block, with all that a ledger needs to reach its state from the one before. The ledger encodes the body. */
 public record Block(CertifiedHeader certified, byte[] body) {
@@ -26,22 +24,15 @@ public record Block(CertifiedHeader certified, byte[] body) {
         }
     }
 
-    /** Whether all of it is as that roster certified it. */
-    public boolean holds(Hash network, Roster roster) {
-        return hasItsBody() && certified.holds(network, roster) && hasSignedEvidence(network, roster);
-    }
-
-    /** For a block that has its body. */
-    public boolean hasSignedEvidence(Hash network, Roster roster) {
-        return forgedEvents().stream()
-                .allMatch(event -> event.isSignedBy(
-                        roster.seat(event.header().slot().creator()).nodeKey(), network));
+    /** For a block that has its body, and that this committee has certified. */
+    public boolean hasSignedEvidence(Committee committee) {
+        return openSignatures(committee.network()).stream().allMatch(open -> open.holds(committee.roster()));
     }
 
     /** The signatures in its body that the certificate does not cover: see {@link BlockBody#hashOf}. */
-    public List<SignedHeader> forgedEvents() {
+    public List<Evidence.OpenSignature> openSignatures(Hash network) {
         return BlockBody.decodeEvidence(new Decoder(body)).stream()
-                .flatMap(lie -> lie instanceof Evidence.Forgery forgery ? Stream.of(forgery.event()) : Stream.empty())
+                .flatMap(lie -> lie.openSignature(network).stream())
                 .toList();
     }
 

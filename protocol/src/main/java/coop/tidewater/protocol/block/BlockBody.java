@@ -8,9 +8,6 @@ import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.MerkleTree;
-import coop.tidewater.protocol.crypto.Signature;
-import coop.tidewater.protocol.event.Excerpt;
-import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
@@ -70,15 +67,8 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
             return Hash.of(body);
         }
         return Hash.of(new Encoder(body.length)
-                .list(evidence, (lie, out) -> unsigned(lie).encode(out))
+                .list(evidence, (lie, out) -> lie.unsigned().encode(out))
                 .raw(body, in.position(), in.remaining()));
-    }
-
-    private static Evidence unsigned(Evidence lie) {
-        return lie instanceof Evidence.Forgery(SignedHeader event, Excerpt excerpt)
-                ? new Evidence.Forgery(
-                        new SignedHeader(event.header(), Signature.of(new byte[Signature.BYTES])), excerpt)
-                : lie;
     }
 
     static List<Evidence> decodeEvidence(Decoder in) {

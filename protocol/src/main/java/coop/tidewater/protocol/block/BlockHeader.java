@@ -38,7 +38,7 @@ public record BlockHeader(
         MalformedException.require(actionCount <= position, "a block has more actions than positions");
     }
 
-    /** What the certificate signs, and what the next block names as {@link #previous()}. */
+    /** What the certificate covers, and what the next block names as {@link #previous()}. */
     public Hash hash(Hash network) {
         var out = new Encoder(288).text(DOMAIN);
         network.encode(out);

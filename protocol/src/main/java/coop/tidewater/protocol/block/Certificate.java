@@ -15,13 +15,13 @@ public record Certificate(BitSet signers, BlsSignature aggregate) {
         return signers.length() <= roster.size() && signers.cardinality() >= roster.supermajority();
     }
 
-    public boolean certifies(Hash blockHash, Roster roster) {
+    public boolean certifies(Hash shareMessage, Roster roster) {
         return hasSupermajorityOf(roster)
                 && Bls.verifies(
                         signers.stream()
                                 .mapToObj(signer -> roster.seat(signer).blockKey())
                                 .toList(),
-                        blockHash,
+                        shareMessage,
                         aggregate);
     }
 

@@ -2,7 +2,7 @@ package coop.tidewater.protocol.event;
 
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -12,16 +12,15 @@ import java.util.Optional;
  * one valid signature on a message, in one encoding, so the creator cannot choose it and nobody else can foresee it.
  */
 public record DrawTicket(BlsSignature signature) {
-    private static final String DOMAIN = "commons/ticket/1";
+    private static final String DOMAIN = "commons/ticket/2";
 
     /**
-     * What is signed, with the key that also signs blocks. The roster's hash holds the epoch and every key, so liars
+     * What is signed, with the key that also signs blocks. The epoch's identity covers every key of its roster, so liars
      * cannot each search for a key that wins rounds of its own: any new key changes the tickets of all.
      */
-    public static Hash message(Hash network, Roster roster, long round) {
+    public static Hash message(EpochId epoch, long round) {
         var out = new Encoder().text(DOMAIN);
-        network.encode(out);
-        roster.hash().encode(out);
+        epoch.hash().encode(out);
         return Hash.of(out.varint(round));
     }
 

@@ -2,6 +2,7 @@ package coop.tidewater.protocol.event;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
@@ -18,7 +19,7 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
     /** Makes an event without a ticket, as nearly all are. */
     public static Event create(
             Hash network,
-            long epoch,
+            EpochId epoch,
             Slot slot,
             List<EventRef> parents,
             long timeMillis,
@@ -30,7 +31,7 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
     /** Makes an event; {@code sign} is given its hash. */
     public static Event create(
             Hash network,
-            long epoch,
+            EpochId epoch,
             Slot slot,
             List<EventRef> parents,
             long timeMillis,
@@ -79,7 +80,7 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
 
     /** Reads the long form, in which every parent is spelled out. */
     public static Event decode(Decoder in, Hash network) {
-        long epoch = in.varint();
+        EpochId epoch = EpochId.decode(in);
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
         Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);
@@ -89,13 +90,18 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
     }
 
     public void encode(Encoder out) {
-        slot().encode(out.varint(epoch()));
+        epochId().encode(out);
+        slot().encode(out);
         DrawTicket.encodeOptional(ticket(), out.varint(timeMillis()));
         signature.encode(out);
         payload.encode(out.list(parents, EventRef::encode));
     }
 
     public long epoch() {
+        return epochId().number();
+    }
+
+    public EpochId epochId() {
         return header.epoch();
     }
 

@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.event;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -12,8 +13,8 @@ import java.util.Optional;
  * @param ticket inside the hash, so that all who hold the event hold the same; a false one leaves the event valid
  */
 public record EventHeader(
-        long epoch, Slot slot, Hash parentsHash, long timeMillis, Optional<DrawTicket> ticket, Hash payloadHash) {
-    private static final String DOMAIN = "commons/event/1";
+        EpochId epoch, Slot slot, Hash parentsHash, long timeMillis, Optional<DrawTicket> ticket, Hash payloadHash) {
+    private static final String DOMAIN = "commons/event/2";
 
     /** The event's hash. It leaves the signature out, so that signing twice cannot make two events, or two coins. */
     public Hash hash(Hash network) {
@@ -25,7 +26,7 @@ public record EventHeader(
 
     public static EventHeader decode(Decoder in) {
         return new EventHeader(
-                in.varint(),
+                EpochId.decode(in),
                 Slot.decode(in),
                 Hash.decode(in),
                 in.varint(),
@@ -34,7 +35,8 @@ public record EventHeader(
     }
 
     public void encode(Encoder out) {
-        slot.encode(out.varint(epoch));
+        epoch.encode(out);
+        slot.encode(out);
         parentsHash.encode(out);
         DrawTicket.encodeOptional(ticket, out.varint(timeMillis));
         payloadHash.encode(out);

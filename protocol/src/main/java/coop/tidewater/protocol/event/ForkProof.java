@@ -1,6 +1,6 @@
 package coop.tidewater.protocol.event;
 
-import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
@@ -11,7 +11,7 @@ import java.util.function.BiPredicate;
 
 /**
  * Two different events that one key signed for one slot of one epoch. They may be of an earlier epoch than the roster
- * that the key is looked up in, so a proof that misses its epoch can be ordered in the next.
+ * that the key is looked up in, so a proof that misses its epoch can be ordered in the next: see {@link Committee#answersFor}.
  *
  * @param epoch whose roster holds the accused
  * @param creator the index of the accused in that roster
@@ -22,35 +22,42 @@ public record ForkProof(long epoch, int creator, SignedHeader one, SignedHeader 
 
     /** For the epoch in which the fork was made. */
     public ForkProof(SignedHeader one, SignedHeader other) {
-        this(one.header().epoch(), one.header().slot().creator(), one, other);
+        this(one.header().epoch().number(), one.header().slot().creator(), one, other);
     }
 
-    /** The same proof for a later roster, if the key that it holds against still has its seat there. */
-    public Optional<ForkProof> carriedOver(Roster from, Roster to) {
+    /** The same proof for a later epoch, if it counts there, and the key that it holds against still has its seat. */
+    public Optional<ForkProof> carriedOver(Roster from, Committee to) {
         Seat accused = from.seat(creator);
-        int index = to.creatorOf(accused.id());
-        return index >= 0 && to.seat(index).nodeKey().equals(accused.nodeKey())
-                ? Optional.of(new ForkProof(to.epoch(), index, one, other))
+        int index = to.roster().creatorOf(accused.id());
+        return index >= 0 && to.roster().seat(index).nodeKey().equals(accused.nodeKey())
+                ? Optional.of(new ForkProof(to.id().number(), index, one, other))
+                        .filter(proof -> proof.isFor(to))
                 : Optional.empty();
     }
 
-    /** Whether it accuses a seat of this roster, and the two headers compete for one slot, whoever signed them. */
-    public boolean conflictsIn(Roster roster) {
-        return epoch == roster.epoch()
-                && creator < roster.size()
-                && one.header().epoch() == other.header().epoch()
+    /** Whether it is made out for that epoch, and is of one that it answers for. */
+    public boolean isFor(Committee committee) {
+        return epoch == committee.id().number()
+                && committee.answersFor(one.header().epoch());
+    }
+
+    /** Whether it accuses a seat of this committee, and the two headers compete for one slot, whoever signed them. */
+    public boolean conflictsIn(Committee committee) {
+        return isFor(committee)
+                && creator < committee.roster().size()
+                && one.header().epoch().equals(other.header().epoch())
                 && one.header().slot().equals(other.header().slot())
                 && !one.header().equals(other.header());
     }
 
-    public boolean holds(Hash network, Roster roster) {
-        return holds(roster, (seat, event) -> event.isSignedBy(seat.nodeKey(), network));
+    public boolean holds(Committee committee) {
+        return holds(committee, (seat, event) -> event.isSignedBy(seat.nodeKey(), committee.network()));
     }
 
-    public boolean holds(Roster roster, BiPredicate<Seat, SignedHeader> hasSigned) {
-        return conflictsIn(roster)
-                && hasSigned.test(roster.seat(creator), one)
-                && hasSigned.test(roster.seat(creator), other);
+    public boolean holds(Committee committee, BiPredicate<Seat, SignedHeader> hasSigned) {
+        return conflictsIn(committee)
+                && hasSigned.test(committee.roster().seat(creator), one)
+                && hasSigned.test(committee.roster().seat(creator), other);
     }
 
     public static boolean isOne(Item item) {

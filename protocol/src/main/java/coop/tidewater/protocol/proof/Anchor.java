@@ -4,7 +4,6 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -21,13 +20,6 @@ public record Anchor(BlockHeader header, Optional<Certificate> certificate) {
 
     public Optional<CertifiedHeader> certified() {
         return certificate.map(signatures -> new CertifiedHeader(header, signatures));
-    }
-
-    /** Whether the network vouches for this block, given the roster of the block's epoch. */
-    public boolean holds(Genesis genesis, Roster roster) {
-        return certified()
-                .map(certified -> certified.holds(genesis.hash(), roster))
-                .orElseGet(() -> header.equals(genesis.header()));
     }
 
     public static Anchor decode(Decoder in) {

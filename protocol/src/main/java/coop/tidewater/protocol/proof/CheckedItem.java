@@ -1,11 +1,10 @@
 package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -21,34 +20,34 @@ public sealed interface CheckedItem {
 
     record ProvenFork(ForkProof proof) implements CheckedItem {}
 
-    /** A fork proof for another epoch's roster. An honest node may carry one over the seam; it is ignored. */
+    /** A fork proof for another epoch, or of another history. An honest node may carry one over the seam; it is ignored. */
     record Outdated() implements CheckedItem {}
 
     /** Malformed, stripped of its body, or with a signature that does not hold. It convicts the creator of the event that holds it. */
     record Forged() implements CheckedItem {}
 
-    static CheckedItem of(Item item, Hash network, Roster roster) {
-        return of(item, network, roster, action -> action.verifies(network));
+    static CheckedItem of(Item item, Committee committee) {
+        return of(item, committee, action -> action.verifies(committee.network()));
     }
 
     /** With a test that agrees with {@link Action#verifies}, but may remember what it has already checked. */
-    static CheckedItem of(Item item, Hash network, Roster roster, Predicate<Action> verifies) {
-        return of(item, roster, verifies, (seat, event) -> event.isSignedBy(seat.nodeKey(), network));
+    static CheckedItem of(Item item, Committee committee, Predicate<Action> verifies) {
+        return of(item, committee, verifies, (seat, event) -> event.isSignedBy(seat.nodeKey(), committee.network()));
     }
 
     /** For a simulation, whose nodes sign their events more cheaply too. */
     static CheckedItem of(
-            Item item, Roster roster, Predicate<Action> verifies, BiPredicate<Seat, SignedHeader> hasSigned) {
+            Item item, Committee committee, Predicate<Action> verifies, BiPredicate<Seat, SignedHeader> hasSigned) {
         try {
             if (!ForkProof.isOne(item)) {
                 Action action = Action.of(item.bytes());
                 return !action.lacksItsBody() && verifies.test(action) ? new Signed(action) : new Forged();
             }
             ForkProof proof = Decoder.whole(item.bytes(), ForkProof::decode);
-            if (proof.epoch() != roster.epoch()) {
+            if (!proof.isFor(committee)) {
                 return new Outdated();
             }
-            return proof.holds(roster, hasSigned) ? new ProvenFork(proof) : new Forged();
+            return proof.holds(committee, hasSigned) ? new ProvenFork(proof) : new Forged();
         } catch (MalformedException malformed) {
             return new Forged();
         }

@@ -2,7 +2,6 @@ package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -11,19 +10,12 @@ import java.util.Optional;
 /** One link of the chain by which a client gets from the genesis roster to the current one. */
 public record EpochChange(CertifiedHeader lastBlock, Roster next) {
     /** Whether it has the form of that roster's end. The version never falls, so no later epoch goes back to an older rule for signatures. */
-    boolean fits(Roster ending) {
+    public boolean fits(Roster ending) {
         BlockHeader last = lastBlock.header();
         return last.epoch() == ending.epoch()
                 && last.nextRoster().equals(Optional.of(next.hash()))
                 && next.epoch() == ending.epoch() + 1
                 && next.version() >= ending.version();
-    }
-
-    /** Whether the ending epoch's roster certified {@link #next()} as its successor. */
-    public boolean follows(Hash network, Roster ending) {
-        return lastBlock.header().nextRoster().equals(Optional.of(next.hash()))
-                && next.epoch() == ending.epoch() + 1
-                && lastBlock.holds(network, ending);
     }
 
     /**

@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.roster.Committee;
@@ -8,7 +9,10 @@ import coop.tidewater.protocol.roster.EpochId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -98,7 +102,7 @@ public final class Lineage {
         return committee(epoch.number()).filter(own -> own.id().equals(epoch)).isPresent();
     }
 
-    /** Whether the block is of this history: the genesis, or certified in one of its epochs and not past that epoch's end. */
+    /** Whether the block is of this history: the genesis, or certified in one of its epochs between that epoch's beginning and its end. */
     public boolean certifies(Anchor block) {
         return block.certified()
                 .map(this::certifies)
@@ -106,16 +110,51 @@ public final class Lineage {
     }
 
     public boolean certifies(CertifiedHeader block) {
-        return !endsBefore(block.header())
+        return certifies(block, Committee::certifies);
+    }
+
+    /** For a simulation, whose nodes sign more cheaply. */
+    public boolean certifies(CertifiedHeader block, BiPredicate<Committee, CertifiedHeader> hasSigned) {
+        return !excludes(block.header())
                 && committee(block.header().epoch())
-                        .filter(signers -> signers.certifies(block))
+                        .filter(signers -> hasSigned.test(signers, block))
                         .isPresent();
     }
 
-    /** Whether the epoch of that block's number has ended without it. */
-    public boolean endsBefore(BlockHeader block) {
-        return block.epoch() < changes.size()
-                && !changes.get((int) block.epoch()).admits(block);
+    /** The same for all of a block, with its body. */
+    public boolean certifies(Block block) {
+        return block.hasItsBody()
+                && certifies(block.certified())
+                && block.hasSignedEvidence(committees.get((int) block.header().epoch()));
+    }
+
+    /** Whether the epoch of that block's number is known to begin after it, or to have ended without it. */
+    public boolean excludes(BlockHeader block) {
+        return endOf(block.epoch()).filter(end -> !end.admits(block)).isPresent()
+                || endOf(block.epoch() - 1)
+                        .filter(start ->
+                                block.height() <= start.lastBlock().header().height())
+                        .isPresent();
+    }
+
+    public Optional<EpochChange> endOf(long epoch) {
+        return epoch >= 0 && epoch < changes.size() ? Optional.of(changes.get((int) epoch)) : Optional.empty();
+    }
+
+    /** The first epoch that the two have ended in different ways. Empty if one of them only goes further. */
+    public OptionalLong partsFrom(Lineage other) {
+        return LongStream.range(0, Math.min(changes.size(), other.changes.size()))
+                .filter(epoch -> !other.contains(committees.get((int) epoch + 1).id()))
+                .findFirst();
+    }
+
+    /** The restarts that have ended that epoch or later ones, the oldest first. */
+    public List<BlockHeader> restartsFrom(long epoch) {
+        return changes.stream()
+                .skip(epoch)
+                .map(change -> change.lastBlock().header())
+                .filter(BlockHeader::isRestart)
+                .toList();
     }
 
     @Override

@@ -3,7 +3,7 @@ package coop.tidewater.protocol.proof;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
@@ -21,9 +21,9 @@ public record Receipt(Inclusion inclusion, CertifiedHeader block) {
         return inclusion.outcome();
     }
 
-    /** The whole check, given the roster of the block's epoch. The caller compares the action's id. */
-    public boolean holds(Hash network, Roster roster) {
-        return inclusion.isIn(block.header()) && block.holds(network, roster);
+    /** The whole check, given the committee of the block's epoch. The caller compares the action's id. */
+    public boolean holds(Committee committee) {
+        return inclusion.isIn(block.header()) && committee.certifies(block);
     }
 
     public static Receipt decode(Decoder in) {

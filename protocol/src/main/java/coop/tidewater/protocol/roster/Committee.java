@@ -1,23 +1,37 @@
 package coop.tidewater.protocol.roster;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** A roster in one epoch of one history: who signs, and under which identity. A {@link Lineage} has one for each epoch. */
 public final class Committee {
+    private static final String SHARE_DOMAIN = "commons/share/2";
+
     private final Hash network;
     private final EpochId id;
     private final Roster roster;
 
-    private Committee(Hash network, EpochId id, Roster roster) {
+    /** Absent at the genesis and after a restart. */
+    private final @Nullable Committee predecessor;
+
+    /** One that answers for no earlier epoch. */
+    public Committee(Hash network, EpochId id, Roster roster) {
+        this(network, id, roster, null);
+    }
+
+    private Committee(Hash network, EpochId id, Roster roster, @Nullable Committee predecessor) {
         if (id.number() != roster.epoch()) {
             throw new IllegalArgumentException(id + " cannot have the roster of " + roster);
         }
         this.network = network;
         this.id = id;
         this.roster = roster;
+        this.predecessor = predecessor;
     }
 
     public static Committee of(Genesis genesis) {
@@ -30,7 +44,9 @@ public final class Committee {
 
     /** That of the block after this one of its own: another only if the block ends the epoch. It checks no certificate. */
     public Committee after(BlockHeader block, Roster next) {
-        return block.endsEpoch() ? new Committee(network, EpochId.after(block, network), next) : this;
+        return block.endsEpoch()
+                ? new Committee(network, EpochId.after(block, network), next, block.isRestart() ? null : this)
+                : this;
     }
 
     public Hash network() {
@@ -45,9 +61,28 @@ public final class Committee {
         return roster;
     }
 
-    /** What each seat's block key signs, to certify that block. */
+    /**
+     * Whether a fork in that epoch counts against a key here: it is this one, or an earlier one of this history since its last restart.
+     * What calls for a rescue may also have taken honest nodes' memory of what they had signed.
+     */
+    public boolean answersFor(EpochId epoch) {
+        Committee earlier = this;
+        while (earlier != null && earlier.id.number() > epoch.number()) {
+            earlier = earlier.predecessor;
+        }
+        return earlier != null && earlier.id.equals(epoch);
+    }
+
+    /** What each seat's block key signs, to certify that block. The first version signed no identity. */
     public Hash shareMessage(BlockHeader block) {
-        return block.hash(network);
+        Hash hash = block.hash(network);
+        if (roster.version() == Version.FIRST) {
+            return hash;
+        }
+        var out = new Encoder().text(SHARE_DOMAIN);
+        id.hash().encode(out);
+        hash.encode(out);
+        return Hash.of(out);
     }
 
     public boolean certifies(CertifiedHeader block) {

@@ -2,12 +2,14 @@ package coop.tidewater.protocol.event;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
@@ -64,11 +66,13 @@ class DrawTicketTest {
     @Test
     void itHoldsForOneNetworkRosterAndRound() {
         assertThat(List.of(
-                        DrawTicket.message(Hash.ZERO, ROSTER, 7),
-                        DrawTicket.message(Hash.ZERO, ROSTER, 8),
-                        DrawTicket.message(Hash.ZERO, roster(1, "a:1"), 7),
-                        DrawTicket.message(Hash.ZERO, roster(0, "b:1"), 7),
-                        DrawTicket.message(ROSTER.hash(), ROSTER, 7)))
+                        DrawTicket.message(EpochId.first(Hash.ZERO), 7),
+                        DrawTicket.message(EpochId.first(Hash.ZERO), 8),
+                        DrawTicket.message(begunBy(Hash.ZERO, roster(1, "a:1"), 1), 7),
+                        DrawTicket.message(begunBy(Hash.ZERO, roster(1, "a:1"), 2), 7),
+                        DrawTicket.message(begunBy(Hash.ZERO, roster(1, "b:1"), 1), 7),
+                        DrawTicket.message(begunBy(ROSTER.hash(), roster(1, "a:1"), 1), 7),
+                        DrawTicket.message(EpochId.first(ROSTER.hash()), 7)))
                 .doesNotHaveDuplicates();
     }
 
@@ -87,7 +91,22 @@ class DrawTicketTest {
 
     private static Event witness(Optional<DrawTicket> ticket) {
         var blank = Signature.of(new byte[Signature.BYTES]);
-        return Event.create(Hash.ZERO, 0, new Slot(0, 7, 0), List.of(), 0, ticket, Payload.EMPTY, _ -> blank);
+        return Event.create(
+                Hash.ZERO,
+                EpochId.first(Hash.ZERO),
+                new Slot(0, 7, 0),
+                List.of(),
+                0,
+                ticket,
+                Payload.EMPTY,
+                _ -> blank);
+    }
+
+    private static EpochId begunBy(Hash network, Roster next, long height) {
+        Hash none = Hash.ZERO;
+        return EpochId.after(
+                new BlockHeader(height, 0, 0, 0, 0, 0, none, none, none, none, none, Optional.of(next.hash())),
+                network);
     }
 
     private static BigInteger plusPrime(BlsSignature signature) {
@@ -99,12 +118,12 @@ class DrawTicketTest {
     }
 
     private static BlsSignature sign(long round) {
-        return KEY.sign(DrawTicket.message(Hash.ZERO, ROSTER, round));
+        return KEY.sign(DrawTicket.message(EpochId.first(Hash.ZERO), round));
     }
 
     private static boolean isValid(byte[] ticket, long round) {
         return Bls.verifies(
-                List.of(KEY.publicKey()), DrawTicket.message(Hash.ZERO, ROSTER, round), BlsSignature.of(ticket));
+                List.of(KEY.publicKey()), DrawTicket.message(EpochId.first(Hash.ZERO), round), BlsSignature.of(ticket));
     }
 
     private static Roster roster(long epoch, String address) {

@@ -10,6 +10,8 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Post;
@@ -57,8 +59,8 @@ class PayloadTest {
         byte[] misSigned = post.bytes().clone();
         misSigned[misSigned.length - 9] ^= 1;
         Payload payload = Payload.of(List.of(post.toItem(), new Item(misSigned)));
-        Predicate<Payload> convicts =
-                of -> new Evidence.Forgery(eventOf(of, key), of.excerpt(of.count() - 1)).holds(Hash.ZERO, roster);
+        Predicate<Payload> convicts = of -> new Evidence.Forgery(eventOf(of, key), of.excerpt(of.count() - 1))
+                .holds(Committee.first(Hash.ZERO, roster));
 
         Excerpt sound = payload.excerpt(0);
         assertThat(sound.item().bytes()).isEqualTo(post.bareBytes());
@@ -106,7 +108,9 @@ class PayloadTest {
         BlockBody read = Decoder.whole(new BlockBody(List.of(forgery), List.of()).bytes(), BlockBody::decode);
 
         assertThat(forgery.excerpt().item().bytes()).hasSizeGreaterThan(Item.MAX_BYTES);
-        assertThat(read.evidence()).singleElement().matches(lie -> lie.holds(Hash.ZERO, rosterOf(key)));
+        assertThat(read.evidence())
+                .singleElement()
+                .matches(lie -> lie.holds(Committee.first(Hash.ZERO, rosterOf(key))));
     }
 
     private static Roster rosterOf(SigningKey key) {
@@ -116,7 +120,14 @@ class PayloadTest {
     }
 
     private static SignedHeader eventOf(Payload payload, SigningKey key) {
-        return Event.create(Hash.ZERO, 0, new Slot(0, 0, 0), List.of(), 0, payload, hash -> key.sign(hash.bytes()))
+        return Event.create(
+                        Hash.ZERO,
+                        EpochId.first(Hash.ZERO),
+                        new Slot(0, 0, 0),
+                        List.of(),
+                        0,
+                        payload,
+                        hash -> key.sign(hash.bytes()))
                 .signedHeader();
     }
 

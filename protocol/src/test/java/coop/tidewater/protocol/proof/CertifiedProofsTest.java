@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Outcome;
@@ -13,6 +14,7 @@ import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import java.util.BitSet;
@@ -51,31 +53,38 @@ class CertifiedProofsTest {
         var refused = new Inclusion(actionId, 1, Outcome.of(Verdict.INSUFFICIENT_FUNDS), List.of());
         var moved = new Inclusion(actionId, 2, Outcome.DONE, List.of());
 
-        assertThat(new Receipt(inclusion, signedBy(3)).holds(network, first)).isTrue();
-        assertThat(new Receipt(inclusion, signedBy(3)).holds(Hash.ZERO, first)).isFalse();
+        assertThat(new Receipt(inclusion, signedBy(3)).holds(Committee.of(genesis)))
+                .isTrue();
+        assertThat(new Receipt(inclusion, signedBy(3)).holds(Committee.first(Hash.ZERO, first)))
+                .isFalse();
         assertThat(List.of(
                         new Receipt(inclusion, signedBy(2)),
                         new Receipt(refused, signedBy(3)),
                         new Receipt(moved, signedBy(3))))
-                .noneMatch(receipt -> receipt.holds(network, first));
+                .noneMatch(receipt -> receipt.holds(Committee.of(genesis)));
     }
 
     @Test
     void onlyTheGenesisNeedsNoCertificate() {
-        assertThat(Anchor.of(genesis).holds(Genesis.fromBytes(genesis.bytes()), first))
+        assertThat(Lineage.of(Genesis.fromBytes(genesis.bytes())).certifies(Anchor.of(genesis)))
                 .isTrue();
-        assertThat(Anchor.of(signedBy(3)).holds(genesis, first)).isTrue();
-        assertThat(new Anchor(header, Optional.empty()).holds(genesis, first)).isFalse();
+        assertThat(Lineage.of(genesis).certifies(Anchor.of(signedBy(3)))).isTrue();
+        assertThat(Lineage.of(genesis).certifies(new Anchor(header, Optional.empty())))
+                .isFalse();
     }
 
     @Test
     void anEpochChangeLeadsOnlyToTheRosterThatItsBlockNames() {
-        assertThat(new EpochChange(signedBy(3), second).follows(network, first)).isTrue();
-        assertThat(new EpochChange(signedBy(2), second).follows(network, first)).isFalse();
-        assertThat(new EpochChange(signedBy(3), second).follows(network, second))
-                .isFalse();
-        assertThat(new EpochChange(signedBy(3), new Roster(1, second.seats().subList(0, 1))).follows(network, first))
-                .isFalse();
+        Lineage founded = Lineage.of(genesis);
+        var change = new EpochChange(signedBy(3), second);
+        assertThat(founded.then(List.of(change)).newest().roster()).isEqualTo(second);
+        assertThat(List.of(
+                        List.of(new EpochChange(signedBy(2), second)),
+                        List.of(change, change),
+                        List.of(new EpochChange(
+                                signedBy(3), new Roster(1, second.seats().subList(0, 1))))))
+                .allSatisfy(changes ->
+                        assertThatThrownBy(() -> founded.then(changes)).isInstanceOf(UnprovedException.class));
     }
 
     private Roster roster(long epoch) {
@@ -92,7 +101,7 @@ class CertifiedProofsTest {
         signers.set(0, count);
         List<BlsSignature> shares = keys.stream()
                 .limit(count)
-                .map(key -> key.sign(header.hash(network)))
+                .map(key -> key.sign(Committee.of(genesis).shareMessage(header)))
                 .toList();
         return new CertifiedHeader(
                 header, new Certificate(signers, Bls.aggregate(shares).orElseThrow()));

@@ -6,6 +6,7 @@ import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Clock;
@@ -22,6 +23,7 @@ import java.util.OptionalLong;
  * answer is signed with a number that was drawn since the start, so the peer that passes it on can neither change it nor give an old one.
  */
 public final class Hearsay {
+    private final Committee committee;
     private final Roster roster;
     private final Peers peers;
     private final SignatureChecks signatures;
@@ -33,8 +35,9 @@ public final class Hearsay {
     private OptionalLong nonce = OptionalLong.empty();
     private long lackingMillis;
 
-    public Hearsay(Roster roster, Peers peers, SignatureChecks signatures, Clock clock) {
-        this.roster = roster;
+    public Hearsay(Committee committee, Peers peers, SignatureChecks signatures, Clock clock) {
+        this.committee = committee;
+        this.roster = committee.roster();
         this.peers = peers;
         this.signatures = signatures;
         this.clock = clock;
@@ -55,7 +58,7 @@ public final class Hearsay {
             int asked = unlinked.get((int) (lackingMillis / SWEEP_MILLIS % unlinked.size()));
             peers.send(
                     peers.seated().get(peers.random().nextInt(peers.seated().size())).id,
-                    new Message.Question(roster.epoch(), peers.self(), asked, nonce.getAsLong()));
+                    new Message.Question(committee.id(), peers.self(), asked, nonce.getAsLong()));
         }
     }
 
@@ -89,7 +92,7 @@ public final class Hearsay {
 
     /** Only its author's own is passed on, so none goes further than two links. */
     private boolean route(int peer, Message message, Message.Question question, int from, int to) {
-        if (question.epoch() != roster.epoch()
+        if (!question.epoch().equals(committee.id())
                 || from == to
                 || roster.creatorOf(from) < 0
                 || roster.creatorOf(to) < 0

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
@@ -32,6 +33,7 @@ public final class ForkDetector {
 
     private record Accusation(ForkProof proof, long dueMillis) {}
 
+    private final Committee committee;
     private final Roster roster;
     private final Hashgraph graph;
     private final Tips tips;
@@ -49,8 +51,9 @@ public final class ForkDetector {
     private final PriorityQueue<Accusation> accusations =
             new PriorityQueue<>(Comparator.comparingLong(Accusation::dueMillis));
 
-    public ForkDetector(Roster roster, Hashgraph graph, Tips tips, Peers peers, Clock clock, Counters counters) {
-        this.roster = roster;
+    public ForkDetector(Committee committee, Hashgraph graph, Tips tips, Peers peers, Clock clock, Counters counters) {
+        this.committee = committee;
+        this.roster = committee.roster();
         this.graph = graph;
         this.tips = tips;
         this.peers = peers;
@@ -70,7 +73,7 @@ public final class ForkDetector {
     public void inheritFrom(ForkDetector earlier) {
         earlier.proofs
                 .values()
-                .forEach(proof -> proof.carriedOver(earlier.roster, roster).ifPresent(this::accuse));
+                .forEach(proof -> proof.carriedOver(earlier.roster, committee).ifPresent(this::accuse));
     }
 
     /** The finders of a fork take turns, so that the proof is not ordered once for each of them. */

@@ -3,19 +3,26 @@ package coop.tidewater.replica.host;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 
 /** Checks what other nodes have signed for this network. */
 public record SignatureChecks(Hash network, Signer signer) {
-    public boolean isCertified(CertifiedHeader block, Roster roster) {
-        return block.header().epoch() == roster.epoch()
-                && block.certificate().hasSupermajorityOf(roster)
+    /** As {@link Lineage#certifies(CertifiedHeader)}, with this node's signer. */
+    public boolean isCertified(CertifiedHeader block, Lineage lineage) {
+        return lineage.certifies(block, this::isSignedBy);
+    }
+
+    private boolean isSignedBy(Committee committee, CertifiedHeader block) {
+        Roster roster = committee.roster();
+        return block.certificate().hasSupermajorityOf(roster)
                 && signer.isBlockSignedBy(
                         block.certificate().signers().stream()
                                 .mapToObj(roster::seat)
                                 .toList(),
-                        block.header().hash(network),
+                        committee.shareMessage(block.header()),
                         block.certificate().aggregate());
     }
 

@@ -3,6 +3,7 @@ package coop.tidewater.replica.host;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 
@@ -11,7 +12,7 @@ import java.util.List;
  *
  * @param self the id of this node's seat
  * @param certified the ledger's newest certified block, or the genesis
- * @param roster the roster of the block after that one
+ * @param lineage up to the epoch of the block after that one
  * @param hasState whether the ledger holds the state of that block. If not, it must come from a snapshot
  * @param logged the whole event log, synced, in the order written; this node's newest event is never trimmed from it
  * @param notes those in the same log
@@ -20,12 +21,19 @@ import java.util.List;
  * @param seed of every random choice
  */
 public record Start(
-        Hash network,
         int self,
         BlockHeader certified,
-        Roster roster,
+        Lineage lineage,
         boolean hasState,
         List<Event> logged,
         List<Note> notes,
         boolean diskIsOriginal,
-        long seed) {}
+        long seed) {
+    public Hash network() {
+        return lineage.genesis().hash();
+    }
+
+    public Roster roster() {
+        return lineage.newest().roster();
+    }
+}

@@ -5,7 +5,9 @@ import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
 import static coop.tidewater.replica.Tuning.STATUSES_PER_SECOND;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.Message.Witness;
@@ -35,7 +37,13 @@ public final class Peer {
     long height = -1;
 
     /** The epoch of its last status. */
-    long epoch;
+    EpochId epoch = EpochId.first(Hash.ZERO);
+
+    /** Whether that is of another history than this node's. Nothing that it says of itself then counts. */
+    boolean isForeign;
+
+    /** On its present link. */
+    boolean hasNamedItsEpoch;
 
     boolean votesFirst;
 
@@ -87,11 +95,12 @@ public final class Peer {
     }
 
     public long epoch() {
-        return epoch;
+        return epoch.number();
     }
 
-    public void claims(long claimedEpoch, boolean claimsToVoteFirst, Witness claimedWitness) {
+    public void claims(EpochId claimedEpoch, boolean claimsToVoteFirst, Witness claimedWitness) {
         epoch = claimedEpoch;
+        hasNamedItsEpoch = true;
         votesFirst = claimsToVoteFirst;
         witness = claimedWitness;
     }

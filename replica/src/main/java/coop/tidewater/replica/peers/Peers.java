@@ -5,15 +5,21 @@ import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 import static coop.tidewater.replica.Tuning.PEERS_PER_NEAR;
 
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +114,8 @@ public final class Peers {
         Peer peer = get(id);
         peer.isConnected = false;
         peer.height = -1;
+        peer.hasNamedItsEpoch = false;
+        peer.isForeign = false;
         peer.witness = Message.Witness.NO;
         peer.unechoedMillis = -1;
         seated.remove(peer);
@@ -177,8 +185,50 @@ public final class Peers {
                 >= roster.supermajority();
     }
 
+    /** To be called when the peer has named its epoch, and when this node's lineage has grown. */
+    public void compare(Peer peer, Lineage own) {
+        peer.isForeign = peer.epoch() <= own.id().number() && !own.contains(peer.epoch);
+        if (peer.isForeign) {
+            peer.height = -1;
+            peer.witness = Message.Witness.NO;
+        }
+    }
+
+    /** Those that have named an epoch on their present links. */
+    public List<Peer> heardFrom() {
+        return connected().filter(peer -> peer.hasNamedItsEpoch).toList();
+    }
+
+    /** How many holders of that roster's keys say that they are in each epoch. */
+    public Map<EpochId, Long> epochsNamedBy(Roster seats) {
+        return heardFrom().stream()
+                .filter(peer -> peer.holdsItsSeatIn(seats))
+                .collect(Collectors.groupingBy(peer -> peer.epoch, LinkedHashMap::new, Collectors.counting()));
+    }
+
+    /** Whether a supermajority, with this node, say that they are in that very epoch, and know what they have signed. */
+    public boolean confirm(Committee committee) {
+        Roster seats = committee.roster();
+        long others = connected()
+                .filter(peer -> peer.isWitness() && peer.epoch.equals(committee.id()) && peer.holdsItsSeatIn(seats))
+                .count();
+        return others + (seats.creatorOf(self) >= 0 ? 1 : 0) >= seats.supermajority();
+    }
+
+    /** The ids of the connected peers that are on another history. */
+    public List<Integer> foreign() {
+        return connected()
+                .filter(peer -> peer.isForeign)
+                .map(peer -> peer.id)
+                .sorted()
+                .toList();
+    }
+
     public void claims(int id, long certifiedHeight, long ownHeight) {
-        boolean listens = get(id).votesFirst && get(id).epoch == roster.epoch();
+        if (get(id).isForeign) {
+            return;
+        }
+        boolean listens = get(id).votesFirst && get(id).epoch() == roster.epoch();
         get(id).isFarBehind = !listens && ownHeight - certifiedHeight > 2L * CURRENT_LAG_BLOCKS;
         get(id).height = certifiedHeight;
     }
@@ -192,7 +242,7 @@ public final class Peers {
 
     /** Whether more peers than can be lying have left this node's epoch, whose events they then no longer serve. */
     public boolean haveMovedOn() {
-        return counted().stream().filter(peer -> peer.epoch > roster.epoch()).count() > tolerated();
+        return counted().stream().filter(peer -> peer.epoch() > roster.epoch()).count() > tolerated();
     }
 
     /**

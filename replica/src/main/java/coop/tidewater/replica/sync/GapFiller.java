@@ -59,9 +59,7 @@ public final class GapFiller {
         if (isNext(height) && !handedOver.contains(height)) {
             Block block = Decoder.whole(answer, Block::decode);
             MalformedException.require(
-                    block.header().height() == height
-                            && gap.flatMap(Gap::end).stream().allMatch(end -> end.admits(block.header()))
-                            && certifier.fetchedSkipped(block, gap.orElseThrow().roster()),
+                    block.header().height() == height && certifier.fetchedSkipped(block),
                     "not the block that was asked for");
             handedOver.add(height);
         }

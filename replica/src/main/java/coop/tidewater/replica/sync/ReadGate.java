@@ -1,6 +1,8 @@
 package coop.tidewater.replica.sync;
 
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.peers.Peers;
 import java.util.List;
@@ -24,17 +26,17 @@ public final class ReadGate {
     /** As {@link BlockSync}'s, but drawn only once enough peers are no longer behind their own logs. */
     private OptionalLong startingLine = OptionalLong.empty();
 
-    /** A height alone will not do: after a rescue, a ledger that it went without may be higher than the network. */
-    private long startingEpoch = Long.MAX_VALUE;
+    private final List<EpochId> loggedEpochs;
 
-    /** Two chains can share an epoch's number. A new block that is certified on top of the ledger shows that it is on the network's. */
-    private final long unconfirmedHeight;
+    /** A height alone will not do: a ledger that a rescue went without may be higher than the network's, in an epoch of the same number. */
+    private boolean isEpochConfirmed;
+
+    private boolean hasGivenUpItsLog;
 
     public ReadGate(Certifier certifier, Peers peers, List<Event> logged) {
         this.certifier = certifier;
         this.peers = peers;
-        this.unconfirmedHeight =
-                certifier.roster().epoch() == 0 ? -1 : certifier.certified().height();
+        this.loggedEpochs = logged.stream().map(Event::epochId).distinct().toList();
         this.loggedEpoch = logged.stream().mapToLong(Event::epoch).max().orElse(0);
         this.loggedRound = logged.stream()
                 .filter(event -> event.epoch() == loggedEpoch)
@@ -51,8 +53,7 @@ public final class ReadGate {
 
     public boolean isOpen() {
         return !isBehindItsLog()
-                && certifier.certified().height() > unconfirmedHeight
-                && certifier.roster().epoch() >= startingEpoch
+                && isEpochConfirmed
                 && certifier.certified().height() >= startingLine.orElse(Long.MAX_VALUE);
     }
 
@@ -60,8 +61,37 @@ public final class ReadGate {
         long honestHeight = peers.honestHeight();
         if (honestHeight >= 0 && peers.haveEnoughClaimedTheirBestHeight()) {
             startingLine = OptionalLong.of(Math.min(startingLine.orElse(Long.MAX_VALUE), honestHeight));
-            startingEpoch = Math.min(startingEpoch, certifier.roster().epoch() + (peers.haveMovedOn() ? 1 : 0));
         }
+        isEpochConfirmed = isEpochConfirmed || peers.confirm(certifier.committee());
+    }
+
+    /** The first of the log's epochs that the ledger shows to be of another history. */
+    public OptionalLong firstForeignEpoch() {
+        Lineage lineage = certifier.lineage();
+        return loggedEpochs.stream()
+                .filter(epoch -> epoch.number() <= lineage.id().number() && !lineage.contains(epoch))
+                .mapToLong(EpochId::number)
+                .min();
+    }
+
+    /** Gives that epoch once, when the peers have shown that of the two it is the ledger that is the network's. */
+    public OptionalLong takeAbandonedLog() {
+        OptionalLong foreign = firstForeignEpoch();
+        if (hasGivenUpItsLog || foreign.isEmpty() || !peers.confirm(certifier.committee())) {
+            return OptionalLong.empty();
+        }
+        hasGivenUpItsLog = true;
+        return foreign;
+    }
+
+    /** What to tell the operator of a node that cannot find out by itself which history the network has. */
+    public Optional<String> dispute() {
+        List<Integer> foreign = isEpochConfirmed ? List.of() : peers.foreign();
+        return foreign.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "a supermajority to be in its " + certifier.committee().id() + ", while the nodes " + foreign
+                                + " name another history. If the other operators say that a rescue has given this one up, empty its data folder");
     }
 
     public Optional<String> waitingFor() {
@@ -69,8 +99,11 @@ public final class ReadGate {
             return Optional.of("its ledger to reach its event log, which ends in round " + loggedRound + " of epoch "
                     + loggedEpoch);
         }
-        if (startingLine.isPresent() && certifier.roster().epoch() < startingEpoch) {
-            return Optional.of("the end of its epoch, which its peers have left");
+        if (startingLine.isPresent() && !isEpochConfirmed) {
+            return Optional.of(
+                    peers.haveMovedOn()
+                            ? "the end of its epoch, which its peers have left"
+                            : "a supermajority to be in its epoch");
         }
         return isOpen() ? Optional.empty() : Optional.of("peers whose ledgers are behind their event logs");
     }

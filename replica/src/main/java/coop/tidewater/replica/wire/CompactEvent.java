@@ -11,6 +11,7 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
@@ -86,6 +87,10 @@ public final class CompactEvent implements Message {
     }
 
     public long epoch() {
+        return epochId().number();
+    }
+
+    public EpochId epochId() {
         return signed.header().epoch();
     }
 
@@ -107,7 +112,7 @@ public final class CompactEvent implements Message {
     }
 
     private static long sizeBytes(long parents, Payload payload, boolean isWhole) {
-        return PACKET_BYTES + payload.sizeBytes() + parents / 2 + (isWhole ? parents * Hash.BYTES : 0);
+        return PACKET_BYTES + Hash.BYTES + payload.sizeBytes() + parents / 2 + (isWhole ? parents * Hash.BYTES : 0);
     }
 
     /** Roughly what it takes to keep it, and to keep track of its parents. */
@@ -163,7 +168,8 @@ public final class CompactEvent implements Message {
 
     void encodeFields(Encoder out) {
         EventHeader header = signed.header();
-        header.slot().encode(out.varint(header.epoch()));
+        header.epoch().encode(out);
+        header.slot().encode(out);
         DrawTicket.encodeOptional(header.ticket(), out.varint(header.timeMillis()));
         signed.signature().encode(out);
         payload.encode(out);
@@ -177,7 +183,7 @@ public final class CompactEvent implements Message {
     }
 
     static CompactEvent decode(Decoder in, Hash network, boolean isWhole) {
-        long epoch = in.varint();
+        EpochId epoch = EpochId.decode(in);
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
         Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);

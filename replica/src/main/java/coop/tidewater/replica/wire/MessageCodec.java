@@ -10,6 +10,7 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
@@ -87,7 +88,8 @@ final class MessageCodec {
                         .list(held.backed(), EventRef::encode)
                         .list(held.others(), EventRef::encode);
             case Message.Status status -> {
-                out.octet(STATUS).varint(status.epoch()).varint(status.certifiedHeight());
+                status.epoch().encode(out.octet(STATUS));
+                out.varint(status.certifiedHeight());
                 encodeTips(status.tips(), out.varint(status.round() + 1));
                 out.flag(status.yourNewest().isPresent());
                 status.yourNewest().ifPresent(newest -> newest.encode(out));
@@ -141,7 +143,7 @@ final class MessageCodec {
             case HELD -> new Message.Held(in.varint(), decodeNames(in), decodeNames(in));
             case STATUS ->
                 new Message.Status(
-                        in.varint(),
+                        EpochId.decode(in),
                         in.varint(),
                         in.varint() - 1,
                         decodeTips(in),
@@ -186,14 +188,12 @@ final class MessageCodec {
     }
 
     private static void encodeQuestion(Message.Question question, Encoder out) {
-        out.varint(question.epoch())
-                .varint(question.asker())
-                .varint(question.asked())
-                .varint(question.nonce());
+        question.epoch().encode(out);
+        out.varint(question.asker()).varint(question.asked()).varint(question.nonce());
     }
 
     private static Message.Question decodeQuestion(Decoder in) {
-        return new Message.Question(in.varint(), in.varint(Seat.MAX_ID), in.varint(Seat.MAX_ID), in.varint());
+        return new Message.Question(EpochId.decode(in), in.varint(Seat.MAX_ID), in.varint(Seat.MAX_ID), in.varint());
     }
 
     static void encodeAnswer(Message.Question question, long round, Optional<SignedHeader> yourNewest, Encoder out) {

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.host.Pace;
@@ -20,7 +21,7 @@ class BudgetsTest {
     private static final Pace PACE = Pace.standard(SEATS);
     private static final CompactEvent FORK = CompactEvent.whole(Event.create(
             Hash.ZERO,
-            0,
+            EpochId.first(Hash.ZERO),
             new Slot(3, 1, 0),
             List.of(),
             0,

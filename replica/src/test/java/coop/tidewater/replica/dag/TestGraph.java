@@ -9,6 +9,8 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.host.Durability;
@@ -38,7 +40,7 @@ class TestGraph implements EventBuffer.Listener {
         availability = new Availability(roster, pace, 0, graph, tips, durability, host.counters);
         var slowdown = new Slowdown(seats, roster.tolerated(), 0, pace.eventMillis(), graph::decidedRound);
         buffer = new EventBuffer(
-                roster,
+                Committee.first(Hash.ZERO, roster),
                 pace,
                 graph,
                 tips,
@@ -53,7 +55,14 @@ class TestGraph implements EventBuffer.Listener {
 
     /** @param serial tells forks apart */
     static Event event(Slot slot, List<EventRef> parents, long serial, Payload payload) {
-        return Event.create(Hash.ZERO, 0, slot, parents, serial, payload, _ -> Signature.of(new byte[Signature.BYTES]));
+        return Event.create(
+                Hash.ZERO,
+                EpochId.first(Hash.ZERO),
+                slot,
+                parents,
+                serial,
+                payload,
+                _ -> Signature.of(new byte[Signature.BYTES]));
     }
 
     @Override

@@ -50,7 +50,7 @@ class BlockSyncTest {
                 node,
                 node.counters,
                 block(0, BODY).header(),
-                node.roster);
+                node.lineage);
     }
 
     @Test

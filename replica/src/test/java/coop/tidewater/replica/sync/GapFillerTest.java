@@ -11,9 +11,11 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.certify.Certifier;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,10 +27,13 @@ class GapFillerTest {
     @Test
     void theBlockWhosePlaceARestartHasTakenIsNotKept() {
         var node = new TestNode(4);
-        var filler = new GapFiller(BlockSyncTest.certifierOf(node), new Downloader(node.peers, node, 1 << 20));
-        Block restart = block(Optional.of(node.roster.hash()));
-        var end = new EpochChange(restart.certified(), node.roster);
-        filler.need(Optional.of(new Arrears.Gap(HEIGHT, HEIGHT, node.roster, 1, Optional.of(end))));
+        Certifier certifier = BlockSyncTest.certifierOf(node);
+        var filler = new GapFiller(certifier, new Downloader(node.peers, node, 1 << 20));
+        var next = new Roster(1, node.roster.seats());
+        Block restart = block(Optional.of(next.hash()));
+        certifier.resumeAt(
+                restart.header(), node.lineage.thenTrusting(List.of(new EpochChange(restart.certified(), next))));
+        filler.need(Optional.of(new Arrears.Gap(HEIGHT, HEIGHT, 1)));
 
         assertThatThrownBy(() -> filler.receive(HEIGHT, bytesOf(block(Optional.empty()))))
                 .isInstanceOf(MalformedException.class);

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class VoteFirstRoomTest {
     private static final CompactEvent EVENT = CompactEvent.bare(Event.create(
             Hash.ZERO,
-            0,
+            EpochId.first(Hash.ZERO),
             new Slot(1, 0, 0),
             List.of(),
             0,

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.dag.Tips;
@@ -41,7 +42,7 @@ class VouchingTest {
             node,
             node.counters,
             FIRST,
-            node.roster);
+            node.lineage);
     private final Vouching vouching =
             new Vouching(node.roster, pace, graph, tips, certifier, node.peers, node.effects, node, node.counters);
 
@@ -75,6 +76,7 @@ class VouchingTest {
     private static Event eventOf(int items) {
         var blank = new byte[Signature.BYTES];
         Payload payload = Payload.of(Collections.nCopies(items, new Item(blank)));
-        return Event.create(NONE, 0, new Slot(CREATOR, 0, 0), List.of(), 0, payload, _ -> Signature.of(blank));
+        return Event.create(
+                NONE, EpochId.first(NONE), new Slot(CREATOR, 0, 0), List.of(), 0, payload, _ -> Signature.of(blank));
     }
 }

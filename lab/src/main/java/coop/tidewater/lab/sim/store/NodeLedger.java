@@ -10,6 +10,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
 import java.util.List;
@@ -32,7 +33,7 @@ public interface NodeLedger extends Donor, Restorable {
     boolean losePower();
 
     /** Empty if the round's epoch has ended. */
-    Optional<Head> apply(Roster roster, OrderedRound round);
+    Optional<Head> apply(Committee committee, OrderedRound round);
 
     Head replay(Block block);
 

@@ -23,9 +23,10 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.statement.LineChain;
@@ -45,7 +46,7 @@ public final class RealLedger implements NodeLedger {
 
     private final Genesis genesis;
     private final MemoryStore store;
-    private final BiFunction<Event, Roster, CheckedEvent> check;
+    private final BiFunction<Event, Committee, CheckedEvent> check;
     private final RandomGenerator random;
     private final Cadence cadence;
     private final Retention retention;
@@ -56,7 +57,7 @@ public final class RealLedger implements NodeLedger {
             Genesis genesis,
             MemoryStore store,
             Retention retention,
-            BiFunction<Event, Roster, CheckedEvent> check,
+            BiFunction<Event, Committee, CheckedEvent> check,
             RandomGenerator random) {
         this.retention = retention;
         this.genesis = genesis;
@@ -179,10 +180,11 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
-    public Optional<Head> apply(Roster roster, OrderedRound round) {
-        List<CheckedEvent> events =
-                round.events().stream().map(event -> check.apply(event, roster)).toList();
-        return ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
+    public Optional<Head> apply(Committee committee, OrderedRound round) {
+        List<CheckedEvent> events = round.events().stream()
+                .map(event -> check.apply(event, committee))
+                .toList();
+        return ledger.apply(committee.id().number(), round.round(), round.timeMillis(), events)
                 .map(RealLedger::headOf);
     }
 
@@ -279,6 +281,11 @@ public final class RealLedger implements NodeLedger {
     @Override
     public Applied head() {
         return ledger.head();
+    }
+
+    @Override
+    public Lineage lineage() {
+        return ledger.lineage();
     }
 
     @Override

@@ -22,7 +22,9 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.wire.Encoder;
@@ -48,17 +50,17 @@ public final class StandInHistory {
             List<Event> events,
             List<Integer> placedByEvent,
             byte[] body,
-            Roster nextRoster,
+            Committee next,
             long busyUntilMicros) {}
 
     private final Genesis genesis;
     private final StandInGovernance governance;
-    private final BiFunction<Event, Roster, CheckedEvent> check;
+    private final BiFunction<Event, Committee, CheckedEvent> check;
     private final Map<Long, Page> pages = new ConcurrentHashMap<>();
     private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
 
     public StandInHistory(
-            Genesis genesis, StandInGovernance governance, BiFunction<Event, Roster, CheckedEvent> check) {
+            Genesis genesis, StandInGovernance governance, BiFunction<Event, Committee, CheckedEvent> check) {
         this.genesis = genesis;
         this.check = check;
         this.governance = governance;
@@ -83,14 +85,15 @@ public final class StandInHistory {
         Page before = pages.get(previous.height());
         var pace = new PaymentPace(before == null ? 0 : before.busyUntilMicros(), timeMillis);
         var evidence = new ArrayList<Evidence>();
-        Roster roster = rosterAfter(previous);
+        Committee committee = committeeAfter(previous);
+        Roster roster = committee.roster();
         var eventsHash = new Encoder();
         previous.eventsHash().encode(eventsHash);
         var placedByEvent = new ArrayList<Integer>();
         for (Event event : round.events()) {
             int placedBefore = entries.size();
             event.hash().encode(eventsHash);
-            CheckedEvent checked = check.apply(event, roster);
+            CheckedEvent checked = check.apply(event, committee);
             evidence.addAll(checked.evidence());
             for (Action action : checked.actions()) {
                 // Only treasuries pay in batches here, so each stands for its co-op.
@@ -119,13 +122,18 @@ public final class StandInHistory {
                 previous.stateRoot(),
                 Hash.of(eventsHash),
                 next.equals(roster) ? Optional.empty() : Optional.of(next.hash()));
-        return new Page(header, round.events(), placedByEvent, body, next, pace.busyUntilMicros());
+        return new Page(
+                header, round.events(), placedByEvent, body, committee.after(header, next), pace.busyUntilMicros());
     }
 
     private Roster rosterAfter(BlockHeader block) {
+        return committeeAfter(block).roster();
+    }
+
+    private Committee committeeAfter(BlockHeader block) {
         return block.height() == 0
-                ? genesis.roster()
-                : Objects.requireNonNull(pages.get(block.height())).nextRoster();
+                ? Committee.of(genesis)
+                : Objects.requireNonNull(pages.get(block.height())).next();
     }
 
     private boolean place(Action action, long position, long height) {
@@ -139,6 +147,9 @@ public final class StandInHistory {
         private final StandInLines lines =
                 new StandInLines(height -> headerAt(height).actionCount());
         private BlockHeader applied = genesis.header();
+
+        /** It may lead on to a snapshot that is being fetched. */
+        private Lineage known = Lineage.of(genesis);
 
         /** It has every block up to here. */
         private long unbrokenHeight;
@@ -155,8 +166,8 @@ public final class StandInHistory {
         }
 
         @Override
-        public Optional<Head> apply(Roster roster, OrderedRound round) {
-            if (roster.epoch() != applied.nextEpoch()) {
+        public Optional<Head> apply(Committee committee, OrderedRound round) {
+            if (committee.id().number() != applied.nextEpoch()) {
                 return Optional.empty();
             }
             applied = after(applied, round);
@@ -174,6 +185,9 @@ public final class StandInHistory {
 
         @Override
         public void certify(CertifiedHeader block) {
+            if (block.header().endsEpoch()) {
+                known = lineage().thenTrusting(List.of(new EpochChange(block, rosterAfter(block.header()))));
+            }
             certified.put(block.header().height(), block);
             snapshots.certified(block);
         }
@@ -208,12 +222,12 @@ public final class StandInHistory {
 
         @Override
         public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
-            return certified.values().stream()
-                    .filter(block ->
-                            block.header().endsEpoch() && block.header().epoch() >= fromEpoch)
-                    .limit(maxCount)
-                    .map(block -> new EpochChange(block, rosterAfter(block.header())))
-                    .toList();
+            return lineage().changes().stream().skip(fromEpoch).limit(maxCount).toList();
+        }
+
+        @Override
+        public Lineage lineage() {
+            return known.upTo(certified().nextEpoch());
         }
 
         @Override
@@ -238,6 +252,7 @@ public final class StandInHistory {
 
         @Override
         public void restore(Anchor snapshot, List<EpochChange> changes) {
+            known = lineage().thenTrusting(changes);
             snapshots.restore(certified(), snapshot);
         }
 
@@ -275,12 +290,8 @@ public final class StandInHistory {
             if (first > certified().height()) {
                 return Optional.empty();
             }
-            Roster roster = rosterAfter(first == 1 ? genesis.header() : headerAt(first - 1));
-            long last = first;
-            while (last < certified().height() && !headerAt(last).endsEpoch()) {
-                last++;
-            }
-            return Optional.of(new Arrears.Gap(first, last, roster, certified().height() - certified.size()));
+            return Optional.of(
+                    new Arrears.Gap(first, certified().height(), certified().height() - certified.size()));
         }
 
         private BlockHeader headerAt(long height) {
@@ -321,6 +332,7 @@ public final class StandInHistory {
         public NodeLedger copy() {
             var copy = new Copy();
             copy.certified.putAll(certified);
+            copy.known = known;
             copy.snapshots.copyShelfOf(snapshots);
             copy.lines.copy(lines);
             return copy;
