@@ -1,5 +1,5 @@
 import { Action } from "./actions.ts";
-import type { Header } from "./blocks.ts";
+import type { CertifiedHeader, Header } from "./blocks.ts";
 import { hash } from "./crypto.ts";
 import { discover, type Found } from "./discovery.ts";
 import { Nodes, type Try, type Trying } from "./failover.ts";
@@ -7,10 +7,11 @@ import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { LEAST_PATIENCE_MILLIS } from "./policy.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { type AnyEntry, Payment, type PaymentEntry, type Receipt } from "./receipts.ts";
-import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest } from "./setback.ts";
+import { hidesARescue, joined, positionOf, Seen, toldOf } from "./seen.ts";
+import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest, Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
-import { whole } from "./wire.ts";
+import { decode, whole } from "./wire.ts";
 
 /** A network makes a block every few seconds even when idle. The rest is room for clocks that are a little off. */
 export const MAX_AGE_MILLIS = 30_000;
@@ -26,7 +27,7 @@ export interface ClientOptions {
   readonly network: string;
   /** Each as a URL or `host:port`, the nearest first. */
   readonly nodes: readonly string[];
-  /** The highest position seen in an earlier run, so that reads do not go backward across a restart. */
+  /** A position that no read may go below. From an earlier run, `resume` does better: it gets over a rescue. */
   readonly position?: bigint;
   /** No node's silence is acted on sooner. Raise it if you keep thousands of actions open. */
   readonly leastPatienceMillis?: number;
@@ -36,19 +37,44 @@ export interface ClientOptions {
 export class Client {
   readonly verifier: Verifier;
   readonly nodes: Nodes;
-  #position: bigint;
+  #seen: Seen;
   #newestBlockTime = 0n;
 
   constructor({ network, nodes, position = 0n, leastPatienceMillis = LEAST_PATIENCE_MILLIS }: ClientOptions) {
     this.verifier = Verifier.of(network);
     const links = [...new Set(nodes.map(nodeAddress))].map((each) => new NodeLink(each, this.verifier));
     this.nodes = new Nodes(links, leastPatienceMillis);
-    this.#position = whole(position, "a position");
+    this.#seen = toldOf(whole(position, "a position"));
   }
 
-  /** The highest position of any receipt or read so far. No later read reflects a lower one. */
+  /** The highest position of any receipt or read so far that no rescue has given up. No later read reflects a lower one. */
   get position(): bigint {
-    return this.#position;
+    return positionOf(this.#seen, this.verifier);
+  }
+
+  /** For `resume`: that position, and the last rescue before it. Keep it beside `verifier.learnt()`. */
+  bookmark(): Uint8Array {
+    return Seen.encode(this.#seen);
+  }
+
+  /** Adds what a bookmark knows to what this client does. Call `verifier.recall` first, if at all. */
+  resume(bookmark: Uint8Array): void {
+    const kept = decode(Seen, bookmark);
+    for (const { branch, time } of kept.marks) if (this.verifier.contains(branch)) this.verifier.hasRunUntil(time);
+    this.#seen = joined(this.#seen, kept, this.verifier);
+  }
+
+  /** The block with which the newest rescue that this client knows of ended an epoch. */
+  lastRestart(): Header | undefined {
+    return this.verifier.restartsFrom(0n).at(-1);
+  }
+
+  /**
+   * Whether a rescue has given up the block of a receipt that was verified once, as of this client's last read. The action is then
+   * as if it had never been sent: submit the same bytes again.
+   */
+  isGivenUp(block: CertifiedHeader): boolean {
+    return this.verifier.isGivenUp(block);
   }
 
   /**
@@ -90,7 +116,8 @@ export class Client {
   /** Several reads in one exchange. Each reports its own position. */
   readAll<T>(asked: readonly Query<T>[], trying: Trying = {}): Promise<Reading<T>[]> {
     return this.nodes.run(async (link, attempt) => {
-      const minPosition = this.#position;
+      const seen = this.#seen;
+      const minPosition = this.position;
       const claims = await link.ask(
         asked.map(({ question }) => ({ kind: "read", question, minPosition })),
         attempt,
@@ -98,6 +125,9 @@ export class Client {
       const readings = claims.map(({ reply, anchor }, index) => {
         prove(reply.kind === "value", "reply", "the reply does not answer the question");
         const reading = this.verifier.checkAnswer(asked[index] as Query<T>, reply.proof, anchor, minPosition);
+        // The answer may have brought the branch of a bookmark, whose position could not be asked for until now.
+        if (reading.position < positionOf(seen, this.verifier))
+          throw new Setback(link.address, "behind", "it is behind what was seen before");
         this.#saw(anchor.header);
         return reading;
       });
@@ -174,8 +204,15 @@ export class Client {
     return "expired";
   }
 
-  #saw({ position, time }: Header): void {
+  #saw(header: Header): void {
+    const { position, time } = header;
+    prove(
+      !hidesARescue(this.#seen, header, this.verifier),
+      "position",
+      "it knows nothing of a rescue that was seen before",
+    );
     if (time > this.#newestBlockTime) this.#newestBlockTime = time;
-    if (position > this.#position) this.#position = position;
+    const marks = [{ branch: this.verifier.branch, position, time }];
+    this.#seen = joined(this.#seen, { promised: 0n, marks }, this.verifier);
   }
 }

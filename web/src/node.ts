@@ -1,10 +1,10 @@
-import { type Anchor, applyEdit } from "./blocks.ts";
+import { type Anchor, applyEdit, blockHash } from "./blocks.ts";
 import type { Try } from "./failover.ts";
 import { Frame, type Reply, type Request, TaggedRequest } from "./frames.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import type { Verifier } from "./verifier.ts";
-import { concat, Reader } from "./wire.ts";
+import { concat, Reader, toHex } from "./wire.ts";
 
 /** For all of a node's open answers: room for the largest batch of reads. A lying node could otherwise send for ever. */
 const MAX_RESPONSE_BYTES = 64 << 20;
@@ -43,8 +43,9 @@ export class NodeLink {
   /** The same, for replies that need no block. */
   async replies(requests: readonly Request[], { signal, onTaken }: Try): Promise<LooseClaim[]> {
     const rosters = this.verifier.knownRosters;
+    const epoch = rosters > 1 ? `&epoch=${toHex(this.verifier.epochId.hash)}` : "";
     // With no Content-Type, a browser sends it to any origin without first asking leave.
-    const response = await this.#fetch(`/v1/batch?rosters=${rosters}&acks=1`, {
+    const response = await this.#fetch(`/v1/batch?rosters=${rosters}${epoch}&acks=1`, {
       method: "POST",
       body: Uint8Array.from(
         concat(...requests.map((request, tag) => TaggedRequest.encode({ tag: BigInt(tag), request }))),
@@ -58,13 +59,25 @@ export class NodeLink {
     const claims = new Map<bigint, LooseClaim>();
     let anchor: Anchor | undefined;
     let framesLeft = FRAMES_PER_REQUEST * requests.length + 1;
-    let endingEpoch = BigInt(Math.max(0, rosters - 1));
+    // A node that does not have our newest epoch sends all of its own.
+    let endingEpochs = [0n, BigInt(rosters - 1)];
+    let told = this.verifier;
     for (const reader = new Reader(body); reader.remaining > 0; ) {
       const frame = Frame.read(reader);
       if (frame.kind !== "nextEpoch") prove(framesLeft-- > 0, "reply", "it sent more than was asked for");
-      else prove(frame.edit.last.header.epoch === endingEpoch++, "reply", "it sent a change of roster out of turn");
+      else {
+        const { epoch } = frame.edit.last.header;
+        prove(endingEpochs.includes(epoch), "reply", "it sent a change of roster out of turn");
+        endingEpochs = [epoch + 1n];
+      }
+      if (frame.kind === "at" && told !== this.verifier) {
+        const { header, certificate } = frame.anchor;
+        prove(certificate, "signers", "no node signed it");
+        this.verifier.weigh(told, { header, certificate });
+        told = this.verifier;
+      }
       if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
-      else if (frame.kind === "nextEpoch") await this.#learn(frame);
+      else if (frame.kind === "nextEpoch") told = await this.#learn(frame, told);
       else if (frame.kind === "at") anchor = frame.anchor;
       else if (frame.kind === "taken") continue;
       else if (frame.reply.kind === "problem") throw Setback.ofProblem(this.address, frame.reply);
@@ -98,11 +111,13 @@ export class NodeLink {
     }
   }
 
-  /** Another request may have brought it meanwhile. */
-  async #learn({ edit }: Frame & { kind: "nextEpoch" }): Promise<void> {
-    const { epoch } = edit.last.header;
-    if (epoch + 1n < this.verifier.knownRosters) return;
-    await this.verifier.learnEpoch(applyEdit(this.verifier.roster(epoch), edit));
+  /** Another request may have brought it meanwhile. If it parts from the verifier's history, it goes to a second one, which is given. */
+  async #learn({ edit }: Frame & { kind: "nextEpoch" }, told: Verifier): Promise<Verifier> {
+    const { header } = edit.last;
+    if (told.contains({ number: header.epoch + 1n, hash: blockHash(told.network, header) })) return told;
+    const learner = header.epoch + 1n < told.knownRosters ? told.upTo(header.epoch) : told;
+    await learner.learnEpoch(applyEdit(learner.roster(header.epoch), edit));
+    return learner;
   }
 
   async #fetch(path: string, options: RequestInit): Promise<Response> {

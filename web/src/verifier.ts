@@ -4,6 +4,7 @@ import {
   blockHash,
   CertifiedHeader,
   EpochChange,
+  type EpochId,
   Genesis,
   genesisHeader,
   Header,
@@ -12,15 +13,16 @@ import {
   networkIdOfEncoded,
   type Roster,
   rosterHash,
+  type Seat,
   shareMessage,
   signerIndices,
   supermajority,
 } from "./blocks.ts";
 import { BlockKeys, hash, included, type Ordinates } from "./crypto.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
-import { type AnyEntry, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
-import { prove } from "./unproved.ts";
-import { concat, decode, equal, fromHex, toHex } from "./wire.ts";
+import { type AnyEntry, isRestart, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
+import { prove, Unproved } from "./unproved.ts";
+import { concat, decode, equal, fromHex, Reader, toHex } from "./wire.ts";
 
 const MAX_REMEMBERED_HEADERS = 1024;
 
@@ -36,11 +38,18 @@ export class Verifier {
   #genesis: Genesis | undefined;
   /** Those of an earlier run stay encoded until they are needed, which most never are. */
   #changes: (EpochChange | Uint8Array)[] = [];
-  readonly #keys = new BlockKeys();
+  #keys = new BlockKeys();
   /** By header and certificate together, so that a spoiled certificate cannot ride on a good one. */
   readonly #checked = new Set<string>();
   /** A feed's entries share one object, by the thousand. */
   #lastChecked: CertifiedHeader | undefined;
+
+  /** Among `#changes`, once they have been looked for. */
+  #restarts: Header[] | undefined;
+  #newestBlockTime = 0n;
+  /** These two hold hashes, in hexadecimal. */
+  readonly #trustedRestarts = new Set<string>();
+  readonly #leftBranches = new Set<string>();
 
   constructor(readonly network: Uint8Array) {}
 
@@ -79,7 +88,7 @@ export class Verifier {
     prove(equal(networkIdOfEncoded(genesis), this.network), "network", "it belongs to another network");
     const newest = changes.slice(-1).map(decodeChange);
     this.#genesis = decode(Genesis, genesis);
-    this.#changes = [...changes.slice(0, -1), ...newest];
+    this.#believe([...changes.slice(0, -1), ...newest]);
     for (const [key, ordinate] of ordinates) this.#keys.ordinates.set(key, ordinate);
   }
 
@@ -87,6 +96,101 @@ export class Verifier {
     const roster = epoch === 0n ? this.#genesis?.roster : this.#change(Number(epoch) - 1)?.next;
     prove(roster, "roster", `nothing shows who the nodes of epoch ${epoch} are`);
     return roster;
+  }
+
+  /** Of the newest epoch that it knows. */
+  get epochId(): EpochId {
+    return this.#idAfter(this.#change(this.#changes.length - 1)?.last.header);
+  }
+
+  /** The first epoch since the last restart, or since the genesis. Within one branch nothing is ever given up. */
+  get branch(): EpochId {
+    return this.#idAfter(this.restartsFrom(0n).at(-1));
+  }
+
+  contains({ number, hash }: EpochId): boolean {
+    return number <= this.#changes.length && equal(hash, this.#idAfter(this.#endOf(Number(number) - 1)).hash);
+  }
+
+  /** Whether it has gone over from that branch to another history. */
+  hasLeft(branch: EpochId): boolean {
+    return this.#leftBranches.has(toHex(branch.hash));
+  }
+
+  /** The blocks with which rescues have ended that epoch or later ones, the oldest first. */
+  restartsFrom(epoch: bigint): Header[] {
+    this.#restarts ??= this.#changes.map((_, at) => this.#endOf(at) as Header).filter(isRestart);
+    return this.#restarts.filter((restart) => restart.epoch >= epoch);
+  }
+
+  /**
+   * Follows the history that has the restart of this hash, even where the keys that it knows do not vouch for that. Take the hash
+   * from the operators, with as much care as the network id.
+   */
+  trustRestart(hashInHex: string): void {
+    if (!/^[0-9a-f]{64}$/i.test(hashInHex)) throw new RangeError("a restart's hash is 64 letters and digits");
+    this.#trustedRestarts.add(hashInHex.toLowerCase());
+  }
+
+  /** Its history is known to have a block of that time. */
+  hasRunUntil(time: bigint): void {
+    if (time > this.#newestBlockTime) this.#newestBlockTime = time;
+  }
+
+  /** Another verifier, which knows no end of that epoch yet. */
+  upTo(epoch: bigint): Verifier {
+    const earlier = new Verifier(this.network);
+    earlier.#genesis = this.#genesis;
+    earlier.#keys = this.#keys;
+    earlier.#changes = this.#changes.slice(0, Number(epoch));
+    return earlier;
+  }
+
+  /** Goes over to a history that has parted from its own, if that block shows it to have replaced this one. Otherwise it throws. */
+  weigh(rival: Verifier, shown: CertifiedHeader): void {
+    if (this.contains(rival.epochId)) return;
+    const parting = this.#changes.findIndex((_, at) => !rival.contains(this.#idAfter(this.#endOf(at))));
+    if (parting >= 0) {
+      const [own, theirs] = [this.#restartHashesFrom(parting), rival.#restartHashesFrom(parting)];
+      prove(theirs.length > 0, "roster", "it is on a history that this client's has left");
+      prove(
+        this.#yieldsTo(rival, shown, own, theirs),
+        "roster",
+        `it says that a rescue has given up what this client has seen, and the nodes that the client knows do not vouch for that. Ask the operators whether their restart is ${theirs.at(-1)}`,
+      );
+      for (const left of own) this.#leftBranches.add(left);
+    }
+    this.#believe([...rival.#changes]);
+  }
+
+  /**
+   * Keys that have retired can certify a restart, and one that a later rescue has given up stays certified. So the rival must have run
+   * since its restart, with an honest key of the newest roster that is known; and of two restarts, the one that ran last counts.
+   */
+  #yieldsTo(rival: Verifier, shown: CertifiedHeader, own: string[], theirs: string[]): boolean {
+    const isTrusted = (restart: string) => this.#trustedRestarts.has(restart);
+    if (own.some(isTrusted) !== theirs.some(isTrusted)) return theirs.some(isTrusted);
+    const { epoch, time } = shown.header;
+    if (epoch < rival.branch.number || (own.length > 0 && time <= this.#newestBlockTime)) return false;
+    rival.checkHeader(shown);
+    const { version, seats } = rival.roster(epoch);
+    const signed = new Set(signerIndices(shown.certificate).map((index) => toHex((seats[index] as Seat).blockKey)));
+    const known = this.roster(BigInt(this.#changes.length)).seats;
+    // A certificate of the first version does not say which history it is for.
+    return version > 1n && 3 * known.filter(({ blockKey }) => signed.has(toHex(blockKey))).length >= known.length;
+  }
+
+  /** Whether a rescue has given up a block that was verified once. */
+  isGivenUp(block: CertifiedHeader): boolean {
+    if (this.branch.number === 0n) return false;
+    if (block.header.epoch > this.#changes.length) return block.header.time < this.#newestBlockTime;
+    try {
+      this.checkHeader(block);
+      return false;
+    } catch (error) {
+      if (error instanceof Unproved) return true;
+      throw error;
+    }
   }
 
   async learnGenesis(genesis: Genesis): Promise<void> {
@@ -104,6 +208,7 @@ export class Verifier {
     );
     // The header held, so every earlier change is known already.
     this.#changes[Number(change.last.header.epoch)] ??= change;
+    if (isRestart(change.last.header)) this.#restarts = undefined;
     // A long chain takes seconds, and a page must be able to respond meanwhile.
     await new Promise((resume) => setTimeout(resume));
   }
@@ -143,6 +248,7 @@ export class Verifier {
 
     if (this.#checked.size >= MAX_REMEMBERED_HEADERS) this.#checked.clear();
     this.#checked.add(name);
+    this.hasRunUntil(header.time);
   }
 
   checkReceipt(action: Action, receipt: Receipt): void {
@@ -197,6 +303,27 @@ export class Verifier {
       changes,
       entry,
     });
+  }
+
+  #believe(changes: (EpochChange | Uint8Array)[]): void {
+    this.#changes = changes;
+    this.#restarts = undefined;
+    this.#lastChecked = undefined;
+    this.#checked.clear();
+  }
+
+  #idAfter(end: Header | undefined): EpochId {
+    return end ? { number: end.epoch + 1n, hash: blockHash(this.network, end) } : { number: 0n, hash: this.network };
+  }
+
+  #restartHashesFrom(epoch: number): string[] {
+    return this.restartsFrom(BigInt(epoch)).map((restart) => toHex(blockHash(this.network, restart)));
+  }
+
+  /** It leaves the roster encoded. */
+  #endOf(index: number): Header | undefined {
+    const held = this.#changes[index];
+    return held instanceof Uint8Array ? Header.read(new Reader(held)) : held?.last.header;
   }
 
   #change(index: number): EpochChange | undefined {

@@ -138,7 +138,9 @@ final class History {
     }
 
     /** Up to the epoch of the block after this one. */
-    Lineage lineageAfter(BlockHeader block) { return lineageUpTo(block.nextEpoch()); }
+    Lineage lineageAfter(BlockHeader block) {
+        return lineageUpTo(block.nextEpoch());
+    }
 
     /** The same for a snapshot, with the last changes that lead to it, which are not on the disk yet. */
     Lineage lineageAfter(BlockHeader snapshot, List<EpochChange> unsaved) {

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
@@ -13,7 +12,8 @@ import java.util.Optional;
 /** A state that is loaded and checked, with the parts that carry it forward. */
 record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpointer archivist, Backfill backfill) {
     /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
-    static Optional<LoadedState> open(Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Committee next) {
+    static Optional<LoadedState> open(
+            Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Committee next) {
         State state;
         try {
             state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount());
@@ -27,10 +27,7 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
                 checkpoint.anchor().header().height());
         return Optional.of(new LoadedState(
                 state,
-                new BlockMaker(
-                        genesis,
-                        state,
-                        next),
+                new BlockMaker(genesis, state, next),
                 index,
                 new Checkpointer(checkpoint, state, vault, index, cadence),
                 new Backfill(state, vault.disk())));

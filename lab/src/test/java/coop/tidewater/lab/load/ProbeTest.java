@@ -139,7 +139,7 @@ class ProbeTest {
             var signers = new BitSet();
             signers.set(0);
             var certificate = new Certificate(
-                    signers, keys.blockKey().sign(header.hash(ledger.genesis().hash())));
+                    signers, keys.blockKey().sign(ledger.lineage().newest().shareMessage(header)));
             api.certified(ledger.certify(new CertifiedHeader(header, certificate)));
         }
 

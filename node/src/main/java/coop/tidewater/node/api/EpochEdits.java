@@ -2,9 +2,12 @@ package coop.tidewater.node.api;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.api.FrameWriter;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.EpochEdit;
+import coop.tidewater.protocol.roster.EpochId;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Every first visit asks for the whole chain of rosters, so each link is read from the disk once, and kept: it is under 1 KB. */
@@ -16,8 +19,18 @@ final class EpochEdits {
         this.ledger = ledger;
     }
 
-    FrameWriter newWriter(long rostersKnown) {
-        return new FrameWriter(ledger.genesis(), epoch -> byEpoch.computeIfAbsent(epoch, this::read), rostersKnown);
+    /** @param newestKnown the identity of the client's newest epoch, if it has named that */
+    FrameWriter newWriter(long rostersKnown, Optional<Hash> newestKnown) {
+        Optional<EpochId> named =
+                newestKnown.filter(_ -> rostersKnown > 1).map(hash -> new EpochId(rostersKnown - 1, hash));
+        return new FrameWriter(ledger.genesis(), epoch -> byEpoch.computeIfAbsent(epoch, this::read), rostersKnown)
+                .tellingOfRescues(
+                        () -> isRescued() ? Optional.of(ledger.certified()) : Optional.empty(),
+                        () -> !named.stream().allMatch(ledger.lineage()::contains));
+    }
+
+    private boolean isRescued() {
+        return ledger.lineage().branch().number() > 0;
     }
 
     private EpochEdit read(long epoch) {

@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -104,7 +105,7 @@ final class RelayServer {
         private void flush() {
             isFlushDue.set(false);
             while (!answered.isEmpty()) {
-                var frames = rosters.newWriter(Long.MAX_VALUE);
+                var frames = rosters.newWriter(Long.MAX_VALUE, Optional.empty());
                 var out = new Encoder().octet(Mesh.RELAYED_ANSWERS);
                 long paidBytes = 0;
                 for (;

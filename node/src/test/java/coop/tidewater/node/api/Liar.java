@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -65,7 +66,7 @@ final class Liar implements AutoCloseable {
 
     static byte[] frames(Ledger ledger, long tag, Response response) {
         var out = new Encoder();
-        new EpochEdits(ledger).newWriter(0).write(tag, response, out);
+        new EpochEdits(ledger).newWriter(0, Optional.empty()).write(tag, response, out);
         return out.toBytes();
     }
 

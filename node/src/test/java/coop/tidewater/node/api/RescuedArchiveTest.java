@@ -29,8 +29,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.logging.Logger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -180,17 +180,22 @@ class RescuedArchiveTest extends WithAnArchive {
         assertThat(audit().linesHeight()).isEqualTo(5 * Segment.BLOCKS);
     }
 
-    /** Its client knows an end of the first epoch, so it is not told of the restart. */
+    /** Its client knows another end of the first epoch. */
     @Test
     void oneThatRunsThroughItNeitherAttestsToAnAbandonedEpochNorBuildsOnIt() throws Exception {
         giveUpTheEndOfAnEpochToo();
-        var outcome = new CompletableFuture<String>();
+        var heldWhenAttesting = new CompletableFuture<BlockHeader>();
         var running = closedAfterwards(new Archiver(
                 archive,
                 Optional.empty(),
                 clientOf(before, after),
-                Optional.of(new Archiver.Attester(
-                        ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, _ -> outcome.complete("attested")))));
+                Optional.of(new Archiver.Attester(ARCHIVIST, ScriptedNode.operatorKey(1), Duration.ZERO, action -> {
+                    if (action.operation() instanceof Operation.Attest attest
+                            && attest.held().height() == 5 * Segment.BLOCKS) {
+                        heldWhenAttesting.complete(
+                                new Segment(archive, 4).allBlocks().getLast().header());
+                    }
+                }))));
         pay();
         running.catchUp();
         opened.remove(before);
@@ -199,19 +204,17 @@ class RescuedArchiveTest extends WithAnArchive {
         after.order(posts(3 * Post.PER_PAGE, "true"));
         passTo(5 * Segment.BLOCKS + 2);
 
-        Throwable ofFollowing = catchThrowable(running::catchUp);
-        Logger log = Logger.getLogger(Archiver.class.getName());
-        log.setFilter(line -> {
-            if (line.getMessage().startsWith("archive-attester")) {
-                outcome.complete(line.getMessage());
-            }
-            return true;
-        });
-        closedAfterwards(() -> log.setFilter(null));
         running.start();
 
-        assertThat(outcome.get(30, TimeUnit.SECONDS)).contains("its block 320 is not the network's");
-        assertThat(ofFollowing).hasMessageContaining("its block 321 is not the network's");
+        assertThat(heldWhenAttesting.get(30, TimeUnit.SECONDS))
+                .isEqualTo(after.ledger.blocks(5 * Segment.BLOCKS, 0).getFirst().header());
+        assertThat(archive.names())
+                .filteredOn(name -> !name.startsWith("restarts/"))
+                .noneMatch(name -> new String(archive.bytesOf(name), ISO_8859_1).contains("given up"));
+        assertThat(LongStream.range(0, 5)
+                        .boxed()
+                        .flatMap(segment -> new Segment(archive, segment).allBlocks().stream()))
+                .allMatch(after.ledger.lineage()::certifies);
     }
 
     @Test

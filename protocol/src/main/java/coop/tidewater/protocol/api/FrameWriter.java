@@ -8,8 +8,10 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns responses into one client's stream of {@link Frame}s, sending each roster and each block's header only once. */
@@ -19,6 +21,8 @@ public final class FrameWriter {
     private long rostersKnown;
     private long anchorHeight = -1;
     private @Nullable ReplyDeltas deltas;
+    private Supplier<Optional<Anchor>> newestIfRescued = Optional::empty;
+    private BooleanSupplier lacksClientsEpoch = () -> false;
 
     /** @param rostersKnown how many epochs' rosters the client says that it holds, from the genesis on */
     public FrameWriter(Genesis genesis, LongFunction<EpochEdit> endOfEpoch, long rostersKnown) {
@@ -30,6 +34,18 @@ public final class FrameWriter {
     /** For a client that has said that it reads {@link Frame.Delta}s. */
     public FrameWriter withDeltas() {
         deltas = new ReplyDeltas();
+        return this;
+    }
+
+    /**
+     * Has the client learn of every rescue, whatever it asks: also if it waits for a position that one has given up.
+     *
+     * @param newest gives the node's newest block, if its history has a restart
+     * @param lacksEpoch whether that history lacks the client's newest epoch. Every change is then sent anew
+     */
+    public FrameWriter tellingOfRescues(Supplier<Optional<Anchor>> newest, BooleanSupplier lacksEpoch) {
+        newestIfRescued = newest;
+        lacksClientsEpoch = lacksEpoch;
         return this;
     }
 
@@ -88,6 +104,9 @@ public final class FrameWriter {
             long epoch = blocks.getLast().header().epoch();
             return out -> sendRostersThrough(epoch, out);
         }
+        if (response instanceof Problem problem && problem.code() == Problem.Code.BEHIND) {
+            return out -> newestIfRescued.get().ifPresent(newest -> name(newest, out));
+        }
         return _ -> {};
     }
 
@@ -95,12 +114,20 @@ public final class FrameWriter {
         if (anchor.header().height() != anchorHeight) {
             anchorHeight = anchor.header().height();
             sendRostersThrough(anchor.header().epoch(), out);
+
             new Frame.At(anchor).encode(out);
         }
     }
 
     private void sendRostersThrough(long epoch, Encoder out) {
-        for (; rostersKnown <= epoch; rostersKnown++) {
+        Optional<Anchor> newest = newestIfRescued.get();
+        if (newest.isPresent() && lacksClientsEpoch.getAsBoolean()) {
+            lacksClientsEpoch = () -> false;
+            rostersKnown = 1;
+        }
+        long last =
+                Math.max(epoch, newest.map(block -> block.header().nextEpoch()).orElse(0L));
+        for (; rostersKnown <= last; rostersKnown++) {
             Frame frame = rostersKnown == 0
                     ? new Frame.Founding(genesis)
                     : new Frame.NextEpoch(endOfEpoch.apply(rostersKnown - 1));

@@ -148,6 +148,11 @@ public final class Lineage {
                 .findFirst();
     }
 
+    /** The first epoch since the last restart, or since the genesis. Within one branch nothing is ever given up. */
+    public EpochId branch() {
+        return newest().branch();
+    }
+
     /** The restarts that have ended that epoch or later ones, the oldest first. */
     public List<BlockHeader> restartsFrom(long epoch) {
         return changes.stream()

@@ -15,6 +15,7 @@ public final class Committee {
     private final Hash network;
     private final EpochId id;
     private final Roster roster;
+    private final EpochId branch;
 
     /** Absent at the genesis and after a restart. */
     private final @Nullable Committee predecessor;
@@ -32,6 +33,7 @@ public final class Committee {
         this.id = id;
         this.roster = roster;
         this.predecessor = predecessor;
+        this.branch = predecessor == null ? id : predecessor.branch;
     }
 
     public static Committee of(Genesis genesis) {
@@ -59,6 +61,11 @@ public final class Committee {
 
     public Roster roster() {
         return roster;
+    }
+
+    /** The earliest epoch that it {@linkplain #answersFor answers for}. */
+    public EpochId branch() {
+        return branch;
     }
 
     /**

@@ -1,0 +1,131 @@
+/** What a client makes of a rescue. Each server stands for one history of the same network. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, mock, test } from "node:test";
+import { Outcome } from "../src/actions.ts";
+import { blockHash, type EpochChange, type Header, rosterHash } from "../src/blocks.ts";
+import { hash } from "../src/crypto.ts";
+import { Frame, TaggedRequest } from "../src/frames.ts";
+import { Client, queries, toHex } from "../src/index.ts";
+import { isRestart, Ruling } from "../src/receipts.ts";
+import { concat, decode } from "../src/wire.ts";
+import { editOf, Federation, rosterOf, TIME, tree, upTo } from "./federation.ts";
+
+mock.method(Date, "now", () => Number(TIME));
+
+const coops = new Federation(rosterOf(0n, upTo(4)));
+const common = coops.certify(coops.header());
+
+function restart(nonce: number): EpochChange {
+  const next = rosterOf(1n, upTo(4));
+  const ruling = hash(Ruling.encode({ kind: "ruling", height: 5n, convicted: [], suspended: [] }));
+  const actionsRoot = tree([concat(ruling, Outcome.encode({ verdict: "done", created: undefined }))]).root;
+  const eventsHash = hash(Uint8Array.of(nonce));
+  const header = coops.header({
+    height: 5n,
+    position: 101n,
+    actionCount: 1n,
+    actionsRoot,
+    eventsHash,
+    nextRoster: rosterHash(next),
+  });
+  return { last: coops.certify(header), next };
+}
+
+/** A node whose newest block is so many milliseconds after the founding. */
+async function history(change: EpochChange | undefined, position: bigint, millis: bigint) {
+  const fields: Partial<Header> = { epoch: change ? 1n : 0n, height: 9n, position, time: TIME + millis };
+  const newest = coops.certify(coops.header(fields), change?.next, undefined, change?.last.header);
+  const server = createServer(async (asked, response) => {
+    const { request } = decode(TaggedRequest, concat(...(await asked.toArray())));
+    const isBehind = request.kind === "read" && request.minPosition > position;
+    const frames: Frame[] = [{ kind: "genesis", genesis: coops.genesis }];
+    if (change) frames.push({ kind: "nextEpoch", edit: editOf(coops.roster, change) });
+    frames.push(
+      { kind: "at", anchor: newest },
+      {
+        kind: "reply",
+        tag: 0n,
+        reply: isBehind
+          ? { kind: "problem", name: "behind", detail: "", overQuota: undefined }
+          : { kind: "value", proof: coops.proof([["accounts", 0]]) },
+      },
+    );
+    response.end(concat(...frames.map(Frame.encode)));
+  })
+    .listen(0, "127.0.0.1")
+    .unref();
+  after(() => server.closeAllConnections());
+  await once(server, "listening");
+  return { newest, address: `127.0.0.1:${(server.address() as AddressInfo).port}` };
+}
+
+async function clientOf({ address }: { address: string }, earlier?: Client, { recalls = true } = {}) {
+  const client = new Client({ network: toHex(coops.network), nodes: [address], leastPatienceMillis: 20_000 });
+  if (earlier && recalls) client.verifier.recall(await earlier.verifier.learnt());
+  if (earlier) client.resume(earlier.bookmark());
+  return client;
+}
+
+const read = async (client: Client, patienceMillis = 30_000) =>
+  (await client.read(queries.account(0n), { patienceMillis })).position;
+
+async function havingRead(node: { address: string }) {
+  const client = await clientOf(node);
+  await read(client);
+  return client;
+}
+
+const refuses = (client: Client, why: RegExp) =>
+  assert.rejects(read(client, 0), (error: { last: Error }) => why.test(error.last.message));
+
+test("a restart is told from any other end of an epoch", () => {
+  assert.ok(isRestart(restart(1).last.header));
+  assert.ok(!isRestart(coops.handOver(rosterOf(1n, upTo(4))).last.header));
+});
+
+for (const [what, end, refusal] of [
+  ["blocks", undefined, /term had ended/],
+  ["an epoch", coops.handOver(rosterOf(1n, upTo(4))), /history that this client's has left/],
+  ["an earlier rescue", restart(1), /do not vouch/],
+] as const) {
+  test(`a client goes back by itself from ${what} that a rescue gave up, and for good`, async () => {
+    const [lost, rescued] = [await history(end, 500n, 1n), await history(restart(2), 120n, 2n)];
+    const earlier = await havingRead(lost);
+
+    const client = await clientOf(rescued, earlier);
+
+    assert.equal(await read(client), 120n);
+    client.resume(earlier.bookmark());
+    assert.equal(client.position, 120n);
+    assert.equal(client.lastRestart()?.position, 101n);
+    assert.deepEqual(
+      [common, lost.newest, rescued.newest].map((block) => client.isGivenUp(block)),
+      [false, true, false],
+    );
+    await refuses(await clientOf(lost, client), refusal);
+    await refuses(await clientOf(lost, client, { recalls: false }), /knows nothing of a rescue/);
+  });
+}
+
+test("a rescue takes nothing back that was seen after it", async () => {
+  const earlier = await havingRead(await history(restart(1), 500n, 1n));
+  const lagging = await history(restart(1), 120n, 1n);
+
+  for (const recalls of [true, false]) await refuses(await clientOf(lagging, earlier, { recalls }), /behind/);
+});
+
+test("a restart that retired keys could have made needs the owner's word", async () => {
+  const earlier = await havingRead(await history(coops.handOver(rosterOf(1n, [3, 4, 5, 6])), 500n, 1n));
+  const restartHash = toHex(blockHash(coops.network, restart(1).last.header));
+  const client = await clientOf(await history(restart(1), 120n, 2n), earlier);
+
+  await refuses(client, new RegExp(restartHash));
+  assert.equal(client.position, 500n);
+
+  client.verifier.trustRestart(restartHash);
+  assert.equal(await read(client), 120n);
+});
