@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, mock, test } from "node:test";
@@ -9,7 +10,7 @@ import { Outcome } from "../src/actions.ts";
 import { blockHash, type EpochChange, type Header, rosterHash } from "../src/blocks.ts";
 import { hash } from "../src/crypto.ts";
 import { Frame, TaggedRequest } from "../src/frames.ts";
-import { Client, queries, toHex } from "../src/index.ts";
+import { Client, fromHex, queries, toHex, Verifier } from "../src/index.ts";
 import { isRestart, Ruling } from "../src/receipts.ts";
 import { concat, decode } from "../src/wire.ts";
 import { editOf, Federation, rosterOf, TIME, tree, upTo } from "./federation.ts";
@@ -128,4 +129,20 @@ test("a restart that retired keys could have made needs the owner's word", async
 
   client.verifier.trustRestart(restartHash);
   assert.equal(await read(client), 120n);
+});
+
+test("a receipt that version 1 wrote still verifies, as does one from after the move to version 2", async () => {
+  const files = readFileSync(new URL("../../client/src/test/resources/version-1.properties", import.meta.url), "utf8");
+  const { receiptNetwork, receipt } = Object.fromEntries(files.split("\n").map((line) => line.split("=")));
+  assert.equal(
+    (await Verifier.of(receiptNetwork).checkReceiptFile(fromHex(receipt))).receipt.inclusion.position,
+    9_999n,
+  );
+
+  const [old, moved] = [new Federation(rosterOf(0n, upTo(4), 1n)), rosterOf(1n, upTo(4))];
+  const action = await old.sign({ kind: "transfer", recipient: 1n, amount: 1n });
+  const file = old.file(action, old.receipt(action, { verdict: "done", created: undefined }, { roster: moved }), [
+    old.handOver(moved),
+  ]);
+  assert.equal((await new Verifier(old.network).checkReceiptFile(file)).receipt.block.header.epoch, 1n);
 });

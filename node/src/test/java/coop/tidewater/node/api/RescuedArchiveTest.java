@@ -200,8 +200,8 @@ class RescuedArchiveTest extends WithAnArchive {
         running.catchUp();
         opened.remove(before);
         before.close();
-        rescue();
-        after.order(posts(3 * Post.PER_PAGE, "true"));
+        after.timeMillis++;
+rescue(); after.order(posts(3 * Post.PER_PAGE, "true"));
         passTo(5 * Segment.BLOCKS + 2);
 
         running.start();

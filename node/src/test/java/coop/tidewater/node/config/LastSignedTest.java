@@ -34,9 +34,13 @@ class LastSignedTest {
     }
 
     private Event event(long epoch, long round, int index) {
+        return event(new EpochId(epoch, new Hash(1, 0, 0, 0)), round, index);
+    }
+
+    private Event event(EpochId epoch, long round, int index) {
         return Event.create(
                 Hash.ZERO,
-                new EpochId(epoch, Hash.ZERO),
+                epoch,
                 new Slot(1, round, index),
                 List.of(),
                 0,
@@ -54,6 +58,29 @@ class LastSignedTest {
         assertThat(read().isCoveredBy(event(1, 5, 0))).isFalse();
         assertThat(read().isCoveredBy(event(1, 5, 1))).isTrue();
         assertThatThrownBy(() -> read().requireNew(event(1, 5, 1))).hasMessageContaining("has signed later");
+    }
+
+    @Test
+    void aLogOfAnotherEpochOfTheSameNumberIsNot() throws IOException {
+        Event abandoned = event(new EpochId(1, new Hash(2, 0, 0, 0)), 9, 0);
+        read().advanceTo(abandoned);
+        read().requireNew(event(1, 5, 0));
+        read().advanceTo(event(1, 5, 0));
+        read().catchUpWith(abandoned);
+
+        assertThat(read().isCoveredBy(abandoned)).isFalse();
+        assertThat(read().isCoveredBy(event(1, 5, 0))).isTrue();
+    }
+
+    @Test
+    void aKeyThatHasRunInEpochsThatWereGivenUpRecordsTheTrueOnesAgain() throws IOException {
+        read().advanceTo(event(3, 9, 0));
+        read().abandonFrom(1);
+        assertThat(read().isCoveredBy(null)).isFalse();
+        assertThat(read().isCoveredBy(event(1, 0, 0))).isFalse();
+
+        read().advanceTo(event(1, 0, 0));
+        assertThat(read().isCoveredBy(event(1, 0, 0))).isTrue();
     }
 
     @Test
