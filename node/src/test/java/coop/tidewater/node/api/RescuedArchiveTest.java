@@ -201,7 +201,8 @@ class RescuedArchiveTest extends WithAnArchive {
         opened.remove(before);
         before.close();
         after.timeMillis++;
-rescue(); after.order(posts(3 * Post.PER_PAGE, "true"));
+        rescue();
+        after.order(posts(3 * Post.PER_PAGE, "true"));
         passTo(5 * Segment.BLOCKS + 2);
 
         running.start();
