@@ -24,6 +24,8 @@ So `PaymentName` folds only ranges that are fully assigned, where Unicode promis
 `MarkIndex` is neither hashed nor saved, covers version 1's records, and takes 11 to 21 bytes a record. It needs a mark that never changes, so an account notes 8 bytes of its opening key when that stops being its first.
 Not covered: a key that had left its account before the upgrade.
 
+At first (07c6c5ff) a key opened one account in the whole network. A browser test showed the price: any node that sees a code can enrol it first, and so stop every other co-op's enrolments. The rule is now for each co-op.
+
 A refusal now carries a `created` number. `LineArchive` took any enrolment's for a new account, which a search of that field's readers found.
 
 ## Requests

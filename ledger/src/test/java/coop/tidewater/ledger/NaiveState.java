@@ -167,11 +167,13 @@ final class NaiveState implements Records {
     }
 
     @Override
-    public OptionalLong accountOpenedWith(PublicKey key) {
+    public OptionalLong accountOpenedWith(PublicKey key, int coop) {
         return LongStream.range(0, accountList.size())
                 .filter(number -> {
                     Account account = accountList.get((int) number);
-                    return account.extras().openedWith().orElse(Account.markOf(account.key())) == Account.markOf(key);
+                    return account.coop() == coop
+                            && account.extras().openedWith().orElse(Account.markOf(account.key()))
+                                    == Account.markOf(key);
                 })
                 .findFirst();
     }

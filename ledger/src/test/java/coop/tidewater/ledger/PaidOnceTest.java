@@ -141,8 +141,15 @@ class PaidOnceTest {
         assertThat(town.perform(ledger, Town.STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.keyOf(TENANT)))))
                 .as("a founding member's")
                 .isEqualTo(new Outcome(Verdict.ALREADY_ENROLLED, OptionalLong.of(TENANT)));
-        assertThat(town.perform(ledger, Town.operator(0), new Operation.AppointSteward(enrolment.newKey())))
-                .isEqualTo(Outcome.of(Verdict.ANOTHER_COOP));
+    }
+
+    @Test
+    void anotherCoopThatEnrolsACodeFirstKeepsNobodyOut() {
+        NewKey code = NewKey.forEnrolment(Town.key("newcomer"));
+        assertThat(perform(Town.operator(0), new Operation.AppointSteward(code)))
+                .isEqualTo(Verdict.DONE);
+
+        assertThat(perform(Town.STEWARD, new Operation.Enrol(code))).isEqualTo(Verdict.DONE);
     }
 
     @Test

@@ -41,8 +41,8 @@ public interface Records {
         return table(StateTable.RUNS);
     }
 
-    /** The first account that this key opened, whatever keys that has now. */
-    OptionalLong accountOpenedWith(PublicKey key);
+    /** The first account that this key opened in this co-op, whatever keys that has now. */
+    OptionalLong accountOpenedWith(PublicKey key, int coop);
 
     /** The payer's first run of this name, however that was spelt. */
     Optional<RunRecord> runCalled(long payer, String name);

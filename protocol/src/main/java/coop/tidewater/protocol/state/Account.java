@@ -116,17 +116,22 @@ public record Account(
                 Extras.NONE);
     }
 
-    /** A key's first eight bytes, by which the account that it opened is found. */
+    /** A key's first eight bytes. */
     public static long markOf(PublicKey key) {
         return new Decoder(key.bytes()).fixed64();
     }
 
-    /** The mark of the key that opened an encoded account, which never changes. It reads no more than it must. */
+    /** What the account is found by that this key opened in this co-op. */
+    public static long openingMark(PublicKey key, int coop) {
+        return markOf(key) ^ coop;
+    }
+
+    /** That of an encoded account, which never changes. It reads no more than it must. */
     public static long openingMark(Decoder in) {
         long ofFirstKey = in.fixed64();
         in.skip(PublicKey.BYTES - Long.BYTES);
-        in.varint();
-        return decodeOpenedWith(in, in.varint(ALL_FLAGS)).orElse(ofFirstKey);
+        long coop = in.varint();
+        return decodeOpenedWith(in, in.varint(ALL_FLAGS)).orElse(ofFirstKey) ^ coop;
     }
 
     public Optional<Access> extended() {
