@@ -14,11 +14,13 @@ test("an invitation whose answer was lost is shown when it is made again", async
   const steward = await Person.arrive(browser, network, { key: "steward", nodes: [relay.url] });
   relay.conduct = { onAction: () => false };
   await steward.submit({ "A new member's name": "Dana" }, "Make their link");
+  await steward.confirm();
   await expect.poll(accountCount).toBe(opened + 1n);
 
   await steward.page.reload();
   relay.conduct = {};
   await steward.submit({ "A new member's name": "Dana" }, "Make their link");
+  await steward.confirm();
   const advice = await steward.page.getByText("Whoever opens this link first").innerText();
 
   expect(advice).toContain(`account ${accountName(opened)}.`);
@@ -28,6 +30,7 @@ test("and so is one that the steward has left without pressing Done", async ({ b
   const steward = await Person.arrive(browser, network, { key: "steward" });
   const invite = async () => {
     await steward.submit({ "A new member's name": "Emil" }, "Make their link");
+    await steward.confirm();
     return steward.page.getByText("Whoever opens this link first").innerText();
   };
   const first = await invite();
@@ -38,6 +41,7 @@ test("and so is one that the steward has left without pressing Done", async ({ b
   expect(await invite()).toBe(first);
 
   await steward.press("Done");
+  await steward.confirm();
   expect(await invite()).not.toBe(first);
 });
 
@@ -54,6 +58,7 @@ test("a payment takes no number of an invitation that waits, and is called not d
     return route.abort();
   });
   await steward.submit({ "A new member's name": "Dana" }, "Make their link");
+  await steward.confirm();
   await expect.poll(() => [...sent]).toEqual([0n]);
   await steward.page.reload();
   await steward.pay("1-95", 7);

@@ -9,10 +9,11 @@ import { forgeries, Relay } from "./relay.ts";
 async function firstDay(browser: Browser, network: Network, nodes?: string[]): Promise<Person> {
   const crowd = await Crowd.gather(network);
   const dana = await Person.arrive(browser, network, { nodes });
-  await dana.press("Make my key");
+  await dana.makeKey();
 
   const steward = await Person.arrive(browser, network, { key: "steward" });
   await steward.submit({ "Their code": await dana.page.getByTestId("enrolment-code").innerText() }, "Enrol");
+  await steward.confirm();
   await expect(dana.balance).toHaveText("0 credits");
   const account = await dana.page.getByTestId("account").innerText();
   await expect(steward.log).toContainText(`Their account is ${account}`);
@@ -39,7 +40,10 @@ async function firstDay(browser: Browser, network: Network, nodes?: string[]): P
   return dana;
 }
 
-test("a new member is enrolled, is paid, pays, posts and checks a receipt", async ({ browser, network }) => {
+test("a new member is enrolled, is paid, pays, posts and checks a receipt", { tag: "@firefox" }, async ({
+  browser,
+  network,
+}) => {
   const dana = await firstDay(browser, network);
   await expect(dana.page.getByText("failed their checks")).toBeHidden();
 });

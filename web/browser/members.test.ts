@@ -14,12 +14,15 @@ async function nameTrustees(
   owner: Person,
   accounts: string,
   role = "Guardians, who can lock and recover it",
-): Promise<void> {
+): Promise<string> {
   await owner.open("Keys");
   await owner.unfold("Name guardians");
   await owner.page.getByLabel("They are").selectOption(role);
   await owner.submit({ "Their accounts": accounts }, "Name them");
+  const asked = await owner.dialog.innerText();
+  await owner.confirm();
   await owner.saved();
+  return asked;
 }
 
 async function newPhoneFor(browser: Browser, network: Network, account: string): Promise<Person> {
@@ -32,7 +35,7 @@ async function vouch(guardian: Person, owner: Person): Promise<void> {
   await guardian.open("Keys");
   await guardian.scan(owner);
   await guardian.press("It is their device");
-  await guardian.saved();
+  await guardian.counted();
 }
 
 async function skipDays(network: Network, days: number, ...people: Person[]): Promise<void> {
@@ -55,6 +58,7 @@ test("a newcomer joins by a link that works once, and pays a request, in under t
   const request = await bob.link("Your request's link");
   await steward.press("Done");
   await steward.submit({ "A new member's name": "Dana Okafor" }, "Make their link");
+  await steward.confirm();
   const invitation = await steward.link("Their link");
   await steward.look("invitation");
 
@@ -64,18 +68,19 @@ test("a newcomer joins by a link that works once, and pays a request, in under t
   await dana.page.addInitScript("addEventListener('pointerdown', () => tapped())");
   const tapLink = (address: string) => dana.page.goto(address).then(() => taps++);
   await tapLink(invitation);
+  await expect(dana.dialog).toBeVisible();
   await dana.look("welcome");
-  await dana.press("Join");
+  await dana.saveKeyFile();
   await expect(dana.balance).toHaveText("0 credits");
   await network.commons("pay", await dana.page.getByTestId("account").innerText(), "100", "--as", "alice");
   await expect(dana.page.getByText("You have been paid 100 credits")).toBeVisible();
   await dana.look("paid");
   await tapLink(request);
   await expect(dana.page.getByTestId("payee")).toContainText(/Bob's Bakery.*Co-op 0 vouches/);
-  await dana.look("confirmation", dana.card("Pay"));
+  await dana.look("confirmation", dana.dialog);
   await dana.press("Pay now");
   await expect(dana.log).toContainText("Saved: Pay 12 credits to 1-95");
-  expect(taps).toBe(4);
+  expect(taps).toBe(5);
   await expect(bob.page.getByText("You have been paid 12 credits")).toBeVisible();
 
   await dana.open("Bob's Bakery");
@@ -84,7 +89,6 @@ test("a newcomer joins by a link that works once, and pays a request, in under t
   await expect(dana.balance).toHaveText("85 credits");
 
   const latecomer = await Person.follow(browser, invitation, PHONE);
-  await latecomer.press("Join");
   await expect(latecomer.page.getByRole("alert")).toContainText("has been used already");
 
   // The command reads the page's links, and the page the command's.
@@ -92,7 +96,7 @@ test("a newcomer joins by a link that works once, and pays a request, in under t
   await latecomer.page.goto(
     String((await network.commons("link", "invite", "Emil", "--as", "steward")).split("\n")[1]),
   );
-  await latecomer.press("Join");
+  await latecomer.saveKeyFile();
   await expect(latecomer.card(/Emil/)).toContainText("0 credits");
 
   const blocks = await (await fetch(`${network.urls[0]}/v1/blocks?from=1`)).text();
@@ -131,7 +135,9 @@ test("a name is not shown for another account, nor on a member's own word, nor o
       { "Or paste a link": formatLink("https://elsewhere.example/", { ...link, ...changes }) },
       "Open the link",
     );
-    return alice.page.getByTestId("payee").innerText();
+    const shown = await alice.page.getByTestId("payee").innerText();
+    await alice.press("Cancel");
+    return shown;
   };
   expect(await nameShown({})).toContain("Landlord");
   expect(await nameShown({ account: 1n })).toMatch(/^Account 1-95.*does not hold/s);
@@ -149,7 +155,9 @@ test("a name is not shown for another account, nor on a member's own word, nor o
 test("a spare key brings an account back where there are no guardians", async ({ browser, network }) => {
   const lost = await withPhone(browser, network, "alice");
   await lost.open("Keys");
-  const spare = await lost.download("Download a spare key");
+  await lost.press("Download a spare key");
+  await lost.confirm();
+  const spare = await lost.saveKeyFile();
   await lost.saved();
 
   const alice = await withPhone(browser, network);
@@ -157,7 +165,8 @@ test("a spare key brings an account back where there are no guardians", async ({
   await expect(alice.balance).toHaveText("1,000 credits");
   await alice.open("Keys");
   await alice.press("A device was stolen: keep only this one");
-  await alice.saved();
+  await alice.confirm();
+  await alice.counted();
   await lost.open("Account");
   await lost.pay(BOB, 900);
   await expect(lost.log).toContainText("frozen or locked");
@@ -183,7 +192,7 @@ test("a member loses the phone, and two guardians recover the account after the 
   await carol.open("Keys");
   await carol.scan(alice);
   await expect(carol.card(/Recover account/)).toContainText(await alice.page.getByTestId("device").innerText());
-  await carol.look("recover", carol.card(/Recover account/));
+  await carol.look("recover", carol.dialog);
   await carol.press("It is their device");
   await expect(alice.page.getByText("Your guardians have agreed")).toBeVisible();
   await alice.look("new-phone");
@@ -210,11 +219,13 @@ test("a thief and the owner contest an account, and the guardians decide", async
   // The second phone is stolen, and its thief strikes first.
   await thief.open("Keys");
   await thief.press("Remove");
-  await thief.saved();
+  await thief.confirm();
+  await thief.counted();
   await alice.open("Account");
   await alice.open("See the vote");
   await alice.press("Keep only this device");
-  await alice.saved();
+  await alice.confirm();
+  await alice.counted();
   await expect(alice.card("A vote on your account")).toContainText("The account is locked");
   await alice.look("contest");
   await thief.open("Account");
@@ -228,7 +239,8 @@ test("a thief and the owner contest an account, and the guardians decide", async
   await thief.press("Close");
   await thief.open("Keys");
   await thief.press("Object");
-  await thief.saved();
+  await thief.confirm();
+  await thief.counted();
 
   await skipDays(network, 3, alice, thief);
   await expect(alice.page.getByRole("list", { name: "Devices" }).getByRole("listitem")).toHaveText([/this one/]);
@@ -247,7 +259,6 @@ test("two officers approve a run, one alone cannot, and its sender can change no
   writeFileSync(wages, `account,credits\n${BOB},70\n${STEWARD},30\n`);
   writeFileSync(altered, `account,credits\n${BOB},70\n${CAROL},30\n`);
   const treasury = await withPhone(browser, network, "alice");
-  treasury.page.on("dialog", (dialog) => dialog.accept());
   await nameTrustees(treasury, `${BOB}, ${CAROL}, ${STEWARD}`, "Officers, who alone decide what it pays");
   await treasury.open("Account");
   const withRows = async (person: Person, file: string, button: string) => {
@@ -264,7 +275,10 @@ test("two officers approve a run, one alone cannot, and its sender can change no
   const bob = await officer("bob");
   await bob.unfold("Approve a pay run");
   await withRows(bob, wages, "Approve the run");
-  await bob.saved();
+  await expect(bob.dialog).toBeVisible();
+  await bob.look("approval");
+  await bob.confirm();
+  await bob.counted();
   await withRows(treasury, wages, "Send the run");
   await expect(treasury.page.getByRole("alert")).toContainText(/have not approved.*as of position/);
 
@@ -273,9 +287,11 @@ test("two officers approve a run, one alone cannot, and its sender can change no
   await carol.unfold("Approve a pay run");
   await carol.look("officer", carol.card(/Treasury/));
   await withRows(carol, altered, "Approve the run");
-  await carol.saved();
+  await carol.confirm();
+  await carol.counted();
   await expect(carol.page.getByRole("list", { name: "Votes" }).getByRole("listitem")).toHaveCount(2);
   await withRows(carol, wages, "Approve the run");
+  await carol.confirm();
   await carol.saved();
   await expect(treasury.page.getByRole("list", { name: "Mandates" })).toContainText("Wages, May");
   await treasury.look("treasury");
@@ -288,26 +304,26 @@ test("two officers approve a run, one alone cannot, and its sender can change no
     expect((await sender.act(operation)).receipt.inclusion.outcome.verdict).toBe("no mandate");
   }
   await withRows(treasury, wages, "Send the run");
+  await treasury.confirm();
   await expect(treasury.balance).toHaveText("900 credits");
 
   await bob.unfold("Set up a monthly payment");
   await bob.submit({ "What it is": "Hall", "Who collects it": STEWARD, "Each month": "50" }, "Review it");
   await bob.press("Allow it");
-  await bob.saved();
+  await bob.counted();
   await expect(treasury.page.getByRole("list", { name: "Mandates" }).getByRole("listitem")).toHaveCount(0);
   await carol.press("Agree");
+  await carol.confirm();
   await carol.saved();
   await treasury.press("Pay this month's");
+  await treasury.confirm();
   await expect(treasury.balance).toHaveText("850 credits");
 });
 
 test("an officer with a new phone helps to name the officers anew", async ({ browser, network }) => {
   const treasury = await withPhone(browser, network, "alice");
-  const asked = new Promise<string>((resolve) =>
-    treasury.page.on("dialog", (dialog) => dialog.accept().then(() => resolve(dialog.message()))),
-  );
-  await nameTrustees(treasury, `${BOB}, ${CAROL}`, "Officers, who alone decide what it pays");
-  expect(await asked).toContain("Every officer is needed");
+  const asked = await nameTrustees(treasury, `${BOB}, ${CAROL}`, "Officers, who alone decide what it pays");
+  expect(asked).toContain("Every officer is needed");
   const [old, bob] = [await withPhone(browser, network, "bob"), await newPhoneFor(browser, network, BOB)];
   await old.scan(bob);
   await old.press("Add this device");
@@ -316,22 +332,23 @@ test("an officer with a new phone helps to name the officers anew", async ({ bro
   await lost.act({ kind: "vote", account: lost.account, motion: { kind: "revoke", key: lost.key.publicKey } });
   await expect(bob.balance).toHaveText("1,000 credits");
 
-  bob.page.on("dialog", (dialog) => dialog.accept());
   await bob.open("Keys");
   await bob.submit({ "Of which account": ALICE }, "Show it");
   const card = bob.card(/Treasury/);
-  await expect(card).toContainText("you can help to name them anew");
+  await expect(card).toContainText("Approve a pay run");
   await bob.unfold("Its officers");
   await bob.unfold("Name others instead");
   await card.getByLabel("Their accounts").fill(`${BOB}, ${CAROL}, ${STEWARD}`);
   await card.getByRole("button", { name: "Name them" }).click();
-  await bob.saved();
+  await bob.confirm();
+  await bob.counted();
   const carol = await withPhone(browser, network, "carol");
   await carol.open("Keys");
   await carol.submit({ "Of which account": ALICE }, "Show it");
   await carol.press("Agree");
+  await carol.confirm();
   await carol.saved();
-  await expect(card).toContainText("Approve a pay run");
+  await expect(card.getByTestId("board")).toContainText(`${BOB}, ${CAROL}, ${STEWARD}`);
 });
 
 test("the rent is paid in two successive months, and not after cancelling", async ({ browser, network }) => {
@@ -359,6 +376,7 @@ test("the rent is paid in two successive months, and not after cancelling", asyn
 
   for (const balance of ["700 credits", "400 credits"]) {
     await collect();
+    await landlord.confirm();
     await landlord.saved();
     await expect(alice.balance).toHaveText(balance);
     expect(await verdictOfTrying()).toBe("not due");
@@ -367,6 +385,7 @@ test("the rent is paid in two successive months, and not after cancelling", asyn
   await expect(alice.statement.filter({ hasText: /To 1-95.*Rent.*−300/ })).toHaveCount(2);
   await alice.look("monthly");
   await alice.press("Stop it");
+  await alice.confirm();
   await alice.saved();
   await collect();
   await expect(landlord.page.getByRole("alert")).toContainText("has no monthly payment to you");
@@ -382,7 +401,6 @@ test("a moderator bans a spammer, whose flood buries no answer and no old post",
   await Promise.all(Array.from({ length: 210 }, () => spammer.act(post("Buy my miracle beans!"))));
 
   const carol = await withPhone(browser, network, "carol");
-  carol.page.on("dialog", (dialog) => dialog.accept());
   await carol.open("Spaces");
   await carol.submit({ "Its name or number": "SQUARE" }, "Look");
   await carol.look("search");
@@ -390,6 +408,7 @@ test("a moderator bans a spammer, whose flood buries no answer and no old post",
   const newest = carol.posts.getByRole("listitem").first();
   for (const button of ["Ban its author", "Erase"]) {
     await newest.getByRole("button", { name: button }).click();
+    await carol.confirm();
     await carol.saved();
   }
   await expect(newest).toContainText("Erased.");

@@ -10,16 +10,18 @@ import { test as base, expect } from "@playwright/test";
 import { Client, Member, type Operation, parseKeyFile, queries, supermajority } from "../src/index.ts";
 import { claimPorts } from "./ports.ts";
 
+const DAY_MILLIS = 86_400_000;
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const COMMONS = join(ROOT, "commons");
 export const PAGE_ON_DISK = pathToFileURL(
   join(ROOT, "node/src/main/resources/coop/tidewater/node/api/index.html"),
 ).href;
 
-export const test = base.extend<{ seats: number; network: Network }>({
+export const test = base.extend<{ seats: number; foundedAt: number | undefined; network: Network }>({
   seats: [4, { option: true }],
-  network: async ({ seats, browser }, use) => {
-    const network = new Network();
+  foundedAt: [undefined, { option: true }],
+  network: async ({ seats, foundedAt, browser }, use) => {
+    const network = new Network(foundedAt);
     try {
       await network.start(seats);
       await use(network);
@@ -43,6 +45,15 @@ export class Network {
   #port: number | undefined;
   #daysAhead = 0;
 
+  /** @param foundedAt what the nodes' clocks say at first */
+  constructor(foundedAt?: number) {
+    if (foundedAt) this.#daysAhead = (foundedAt - Date.now()) / DAY_MILLIS;
+  }
+
+  get aheadMillis(): number {
+    return Math.round(this.#daysAhead * DAY_MILLIS);
+  }
+
   async start(nodes: number): Promise<void> {
     this.#port ??= await claimPorts(this.#stopped.signal);
     const options = ["--dir", this.folder, "--nodes", nodes, "--port", this.#port, "--days-ahead", this.#daysAhead];
@@ -65,7 +76,7 @@ export class Network {
     this.#daysAhead += days;
     this.#processIds.length = 0;
     await this.start(this.urls.splice(0).length);
-    return this.#daysAhead * 86_400_000;
+    return this.aheadMillis;
   }
 
   signal(node: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT"): void {
@@ -98,6 +109,24 @@ export class Network {
 
   client(): Client {
     return new Client({ network: this.id, nodes: this.urls });
+  }
+
+  /** Ends once every node has applied that position. */
+  async reach(position: bigint): Promise<void> {
+    await expect
+      .poll(async () => Math.min(...(await this.#positions())), { intervals: [20, 100] })
+      .toBeGreaterThanOrEqual(Number(position));
+  }
+
+  /** Ends once every node has what any has. Only one device's own reads never go backward. */
+  async settle(): Promise<void> {
+    await this.reach(BigInt(Math.max(...(await this.#positions()))));
+  }
+
+  #positions(): Promise<number[]> {
+    return Promise.all(
+      this.urls.map(async (url) => Number((await (await fetch(`${url}/v1/accounts/0`)).json()).position ?? 0)),
+    );
   }
 
   member(name: string, otherAccount?: bigint): Member {

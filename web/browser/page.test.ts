@@ -100,8 +100,11 @@ test("a space is run by its admin, is read live, and shows a hostile post as tex
   await alice.open("Spaces");
   await alice.page.getByLabel("Who may join").selectOption("Only those invited");
   await alice.submit({ "Its name": "<i>Garden</i>" }, "Start it");
+  await alice.confirm();
   await alice.open("<i>Garden</i>");
+  await alice.unfold("Invitations, bans and roles");
   await alice.submit({ "Member's account": "0-98" }, "Set role");
+  await alice.confirm();
   await expect(alice.log).toContainText(/Refused: Set the role of 0-98.*A space needs an admin/);
   await alice.submit({ "Account to invite": "1-95" }, "Invite");
   // Only the member closes a refusal, since it may come while the next action is being signed.
@@ -119,14 +122,18 @@ test("a space is run by its admin, is read live, and shows a hostile post as tex
 
   await alice.page.getByLabel("New role").selectOption("moderator");
   await alice.submit({ "Member's account": "1-95" }, "Set role");
+  await alice.confirm();
   await expect(bob.page.getByTestId("role")).toHaveText("moderator");
-  bob.page.on("dialog", (dialog) => dialog.accept());
   await bob.press("Erase");
+  await bob.confirm();
   await expect(bob.posts).toContainText("Erased.");
 
-  alice.page.on("dialog", (dialog) => dialog.accept());
   await alice.press("Leave");
+  await alice.confirm();
+  await expect(alice.log).toContainText("Saved: Leave");
+  await bob.unfold("Invitations, bans and roles");
   await bob.page.getByLabel("New role").selectOption("admin");
   await bob.submit({ "Member's account": "1-95" }, "Set role");
+  await bob.confirm();
   await expect(bob.page.getByTestId("role")).toHaveText("admin");
 });

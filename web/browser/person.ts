@@ -62,6 +62,14 @@ export class Person {
     return this.page.getByRole("region", { name: "Statement" }).getByRole("listitem");
   }
 
+  get dialog() {
+    return this.page.getByRole("dialog");
+  }
+
+  get mandates() {
+    return this.page.getByRole("list", { name: "Mandates" }).getByRole("listitem");
+  }
+
   get posts() {
     return this.page.getByRole("list", { name: "Posts" });
   }
@@ -97,6 +105,46 @@ export class Person {
     await this.press("Close");
   }
 
+  /** The same for a vote that has not taken effect. */
+  async counted(): Promise<void> {
+    await expect(this.log).toContainText(/effect|Refused/);
+    await expect(this.log).toContainText("Vote counted");
+    await this.press("Close");
+  }
+
+  confirm(): Promise<void> {
+    return this.dialog.locator(".answers button").first().click();
+  }
+
+  async saveKeyFile(): Promise<string> {
+    const file = await this.download("Save the key file");
+    await this.confirm();
+    return file;
+  }
+
+  async makeKey(): Promise<void> {
+    await this.press("Make my key");
+    await this.saveKeyFile();
+  }
+
+  paste(link: string): Promise<void> {
+    return this.submit({ "Or paste a link": link }, "Open the link");
+  }
+
+  async collect(accounts: string): Promise<void> {
+    await this.unfold("Collect a monthly payment");
+    await this.submit({ "From account": accounts }, "Collect");
+    await this.confirm();
+  }
+
+  async submitRun(name: string, rows: string, button: string): Promise<void> {
+    await expect(this.dialog).toBeHidden();
+    await this.page
+      .getByLabel("Its rows")
+      .setInputFiles({ name: "wages.csv", mimeType: "text/csv", buffer: Buffer.from(rows) });
+    await this.submit({ "The run's name": name }, button);
+  }
+
   /** Checks that the screen is fit for a phone, and keeps a picture of it among the test's results. The README shows some parts. */
   async look(name: string, partForReadme?: Locator): Promise<void> {
     await expectUsable(this.page);
@@ -120,6 +168,8 @@ export class Person {
   }
 
   async submit(fields: Record<string, string>, button: string): Promise<void> {
+    // Nothing can be typed behind a dialog.
+    await expect(this.dialog).toBeHidden();
     for (const [label, value] of Object.entries(fields)) await this.page.getByLabel(label, { exact: true }).fill(value);
     await this.press(button);
   }

@@ -56,7 +56,7 @@ test("a newcomer is not caught in an account that another co-op has opened for t
   const stranger = new Member(client, appointed.receipt.inclusion.outcome.created as bigint, key);
 
   const dana = await Person.arrive(browser, network);
-  await dana.press("Make my key");
+  await dana.makeKey();
   const newKey = parseKeyCode(await dana.page.getByTestId("enrolment-code").innerText());
   // A wrong number has a way back that keeps the key.
   await dana.unfold("I know my account number");

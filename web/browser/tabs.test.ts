@@ -104,16 +104,16 @@ test("a tab that was left open does not throw away a key that it has never seen"
   await expect(forgotten.getByTestId("device")).toBeVisible();
 
   // In the other she starts again, is enrolled with a new key, and is paid.
-  dana.page.on("dialog", (dialog) => dialog.accept());
   await dana.press("Start again");
-  await dana.press("Make my key");
+  await dana.confirm();
+  await dana.makeKey();
   await network.commons("enrol", await dana.page.getByTestId("enrolment-code").innerText(), "--as", "steward");
   await network.commons("pay", await dana.page.getByTestId("account").innerText(), "500", "--as", "alice");
   await expect(dana.balance).toHaveText("500 credits");
 
   // She comes across the old tab, which still shows the code of the first key, and gives that up too.
-  forgotten.on("dialog", (dialog) => dialog.accept());
   await forgotten.getByRole("button", { name: "Start again" }).click();
+  await forgotten.getByRole("button", { name: "Throw it away" }).click();
   await expect(forgotten.getByTestId("device")).toBeHidden();
   await dana.page.reload();
   await expect(dana.balance).toHaveText("500 credits");
@@ -126,9 +126,9 @@ test("a statement holds no line of the account that this browser had before", as
   await forgotten.goto(String(network.urls[0]));
   await expect(forgotten.getByTestId("balance")).toHaveText("1,000 credits");
 
-  person.page.on("dialog", (dialog) => dialog.accept());
   await person.open("Settings");
   await person.press("Remove it from this browser");
+  await person.confirm();
   await expect(person.page.getByText("Your key", { exact: true })).toBeHidden();
   await person.open("Account");
   await person.page.getByLabel("Choose your key file").setInputFiles(network.keyFile("bob"));

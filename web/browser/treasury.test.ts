@@ -11,12 +11,7 @@ const balanceOf = async (network: Network, name: string) => {
   return (await client.read(queries.account(account))).value?.balance;
 };
 
-async function submitRun(person: Person, rows: string, button: string): Promise<void> {
-  await person.page
-    .getByLabel("Its rows")
-    .setInputFiles({ name: "wages.csv", mimeType: "text/csv", buffer: Buffer.from(rows) });
-  await person.submit({ "The run's name": "Wages" }, button);
-}
+const submitRun = (person: Person, rows: string, button: string) => person.submitRun("Wages", rows, button);
 
 async function approved(network: Network, rows: string): Promise<void> {
   const file = test.info().outputPath("wages.csv");
@@ -40,6 +35,7 @@ test("a run is not said to be undone if its receipt is lost, nor to be paid if i
   await test.step("the answers are lost for longer than the page waits", async () => {
     relay.conduct = { onAction: () => false };
     await submitRun(treasury, rows, "Send the run");
+    await treasury.confirm();
     await expect.poll(() => balanceOf(network, "alice")).toBe(900n);
     await treasury.page.evaluate(() => {
       const now = performance.now.bind(performance);
@@ -145,6 +141,7 @@ test("of two rents, the one that could not be sent is named", async ({ browser, 
   });
   await bob.unfold("Collect a monthly payment");
   await bob.submit({ "From account": "0-98" }, "Collect");
+  await bob.confirm();
 
   await expect.poll(() => balanceOf(network, "alice")).toBe(900n);
   await expect(bob.card("Monthly payments").getByRole("alert")).toContainText("For “Garage”: nothing was sent");

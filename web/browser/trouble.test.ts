@@ -1,4 +1,5 @@
 import { expect } from "@playwright/test";
+import { formatLink, inviteMember } from "../src/index.ts";
 import { Crowd } from "./crowd.ts";
 import { test } from "./network.ts";
 import { Person } from "./person.ts";
@@ -86,7 +87,40 @@ test("the network page shows famous witnesses, the wait and who is missing, thou
 
   await expect(page.getByRole("button", { name: "Node 3" })).toContainText("not connected");
   await expect(page.getByText("3 of 4")).toBeVisible();
+  await expect(page.getByText(/Late or missing signatures.*node 3/)).toBeVisible();
   await crowd.audit();
+});
+
+test("a network page that was left alone says how old its picture is, until it is touched", async ({
+  browser,
+  network,
+}) => {
+  const { page } = await Person.arrive(browser, network);
+  await page.getByRole("link", { name: "Network" }).click();
+  const seat = page.getByRole("button", { name: "Node 3" });
+  await expect(seat).toContainText("keeps up");
+  await page.evaluate("{ const now = performance.now.bind(performance); performance.now = () => now() + 3600e3 }");
+  // Its last look for half an hour.
+  await page.waitForTimeout(3_000);
+
+  network.signal(3, "SIGKILL");
+
+  await expect(seat).not.toContainText("keeps up");
+  await expect(page.getByText(/This is how it was \d+ seconds ago/)).toBeVisible();
+  await page.getByRole("heading", { name: "Commons Ledger" }).click();
+  await expect(seat).toContainText("not connected");
+  await expect(page.getByText("This is how it was")).toBeHidden();
+});
+
+test("joining without two thirds says that it waits, and ends when they are back", async ({ browser, network }) => {
+  const invitation = await inviteMember(network.member("steward"), "Dana", network.urls);
+  await network.settle();
+  for (const node of [2, 3]) network.signal(node, "SIGSTOP");
+  const dana = await Person.follow(browser, formatLink(`${network.urls[0]}/`, invitation), {});
+  await dana.saveKeyFile();
+  await expect(dana.page.getByText("nodes have not agreed on it yet")).toBeVisible();
+  network.signal(2, "SIGCONT");
+  await expect(dana.balance).toHaveText("0 credits");
 });
 
 test.describe("with a seat to spare", () => {

@@ -73,6 +73,11 @@ export class Connection {
     await this.#keeping;
   }
 
+  /** The ledger's time, as far as this device can tell it. */
+  get now(): bigint {
+    return BigInt(Date.now() - (this.ageMillis.peek() ?? 0));
+  }
+
   /** Whether the page asks only the nodes that the member has listed. */
   get keepsToList(): boolean {
     return this.shelf.get("keeps-to-list") !== undefined;

@@ -1,4 +1,4 @@
-import { createStore, del, get } from "idb-keyval";
+import { createStore, del, promisifyRequest } from "idb-keyval";
 import { type Signer, SigningKey, toHex } from "../src/index.ts";
 import { durably } from "./durably.ts";
 
@@ -7,36 +7,67 @@ const placeOf = (publicKey: Uint8Array) => `key ${toHex(publicKey)}`;
 
 /**
  * This browser's key. Its secret is a WebCrypto key that scripts can sign with and cannot read. A browser gives those only to
- * secure pages, and an old one has no Ed25519: there the seed itself is kept. It is fetched when it first signs.
+ * secure pages, and an old one has no Ed25519, or cannot read it back: there the seed itself is kept. It is fetched when it signs.
  */
 export class DeviceKey implements Signer {
   constructor(readonly publicKey: Uint8Array) {}
 
   static async generate(): Promise<DeviceKey> {
     const pair = await crypto.subtle?.generateKey("Ed25519", false, ["sign", "verify"]).catch(() => undefined);
-    if (!pair) return DeviceKey.adopt(SigningKey.generate());
-    return DeviceKey.#keep(new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey)), pair.privateKey);
+    const sealed =
+      pair &&
+      (await DeviceKey.#keepSealed(
+        new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey)),
+        pair.privateKey,
+      ));
+    return sealed ?? DeviceKey.adopt(SigningKey.generate());
   }
 
   static async adopt(key: SigningKey): Promise<DeviceKey> {
-    return DeviceKey.#keep(key.publicKey, (await key.sealed) ?? key.revealSeed());
+    const secret = await key.sealed;
+    return (
+      (secret && (await DeviceKey.#keepSealed(key.publicKey, secret))) ??
+      DeviceKey.#keep(key.publicKey, key.revealSeed())
+    );
+  }
+
+  /** Whether the browser has promised not to delete what this site stores. */
+  static async isStoredForGood(): Promise<boolean> {
+    return (await navigator.storage?.persisted?.().catch(() => false)) ?? false;
+  }
+
+  static #keepSealed(publicKey: Uint8Array, secret: CryptoKey): Promise<DeviceKey | undefined> {
+    return DeviceKey.#keep(publicKey, secret).catch(() => undefined);
   }
 
   static async #keep(publicKey: Uint8Array, secret: CryptoKey | Uint8Array): Promise<DeviceKey> {
+    const key = new DeviceKey(publicKey);
     await durably(secrets, (store) => store.put(secret, placeOf(publicKey)));
+    // Firefox 134 stores an Ed25519 key without complaint, and then cannot read it.
+    await key.sign(Uint8Array.of(0));
     navigator.storage?.persist?.();
-    return new DeviceKey(publicKey);
+    return key;
+  }
+
+  /** The result is taken outside the request's handler, where a failure to read it would be lost. */
+  #secret(): Promise<CryptoKey | Uint8Array | undefined> {
+    return secrets("readonly", (store) => {
+      const request = store.get(placeOf(this.publicKey));
+      return promisifyRequest(store.transaction).then(() => request.result);
+    });
   }
 
   async sign(message: Uint8Array): Promise<Uint8Array> {
-    const secret = await get<CryptoKey | Uint8Array>(placeOf(this.publicKey), secrets);
+    const secret = await this.#secret().catch((cause) => {
+      throw new Error("This browser cannot read its key. Update the browser, and try again.", { cause });
+    });
     if (!secret) throw new Error("This browser has lost its key. Remove it in Settings, and add this device again.");
     if (secret instanceof Uint8Array) return new SigningKey(secret).sign(message);
     return new Uint8Array(await crypto.subtle.sign("Ed25519", secret, Uint8Array.from(message)));
   }
 
   async isReadable(): Promise<boolean> {
-    return (await get(placeOf(this.publicKey), secrets)) instanceof Uint8Array;
+    return (await this.#secret()) instanceof Uint8Array;
   }
 
   destroy(): Promise<void> {

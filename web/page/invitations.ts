@@ -11,6 +11,8 @@ import {
   type LinkOf,
   type Member,
   type Receipt,
+  type Setback,
+  type Trying,
   toHex,
 } from "../src/index.ts";
 import type { Connection } from "./connection.ts";
@@ -24,7 +26,10 @@ export class Invitations {
     private readonly shelf: Shelf,
   ) {}
 
-  async make(name: string): Promise<{ link: LinkOf<"join">; forget: () => Promise<void> }> {
+  async make(
+    name: string,
+    onSetback: Trying["onSetback"],
+  ): Promise<{ link: LinkOf<"join">; forget: () => Promise<void> }> {
     await Shelf.recover();
     const stored = this.shelf.get(name);
     const kept =
@@ -33,10 +38,10 @@ export class Invitations {
       throw new Error("Another tab is making a link for that name.");
     }
     const draft = decode(InvitationDraft, fromHex(kept));
-    const receipt = await this.#receiptOf(draft);
+    const receipt = await this.#receiptOf(draft, onSetback);
     const isOpened = receipt?.inclusion.outcome.created !== undefined;
     if (!isOpened) await this.shelf.discardIf(name, kept);
-    if (!isOpened && stored) return this.make(name);
+    if (!isOpened && stored) return this.make(name, onSetback);
     if (!receipt) throw new Error("It lapsed, and no account was opened. It is safe to do it again.");
     const link = await invitationOf(this.steward, draft, receipt, this.connection.nodes);
     return { link, forget: () => this.shelf.discardIf(name, kept) };
@@ -47,10 +52,14 @@ export class Invitations {
   }
 
   /** None if it is proved that the action never takes a position. */
-  async #receiptOf({ action }: InvitationDraft): Promise<Receipt | undefined> {
+  async #receiptOf({ action }: InvitationDraft, onSetback: Trying["onSetback"]): Promise<Receipt | undefined> {
     const { client, once } = this.connection;
+    const note = (setback: Setback) => {
+      this.connection.note(setback);
+      onSetback?.(setback);
+    };
     try {
-      return await client.submit(action, { patienceMillis: 2 * ACTION_LIFE_MILLIS, onSetback: once.onSetback });
+      return await client.submit(action, { patienceMillis: 2 * ACTION_LIFE_MILLIS, onSetback: note });
     } catch (error) {
       if (!(error instanceof ActionClosed)) throw error;
       if (error.how === "expired") return undefined;

@@ -1,9 +1,10 @@
 /** The few pieces that every view is made of. */
-import { useSignal } from "@preact/signals";
+import { type Signal, useSignal } from "@preact/signals";
 import type { ComponentChildren, JSX } from "preact";
-import { useEffect, useId, useLayoutEffect, useRef } from "preact/hooks";
-import { type AnyEntry, type Client, pause } from "../src/index.ts";
-import { complaint } from "./words.ts";
+import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { type AnyEntry, type Client, parseAccountName, pause, type Setback } from "../src/index.ts";
+import { keepDraftOf } from "./drafts.ts";
+import { complaint, setbackWords } from "./words.ts";
 
 export const POLL_MILLIS = 1_500;
 /** For so long a member who shows a code is taken to be watching the page, though they do not touch it. */
@@ -43,6 +44,29 @@ export function useEvery(
       isShown = false;
     };
   }, restartOn);
+}
+
+/** What a repeated look gave last. */
+export function useWatched<T>(look: () => Promise<T>, restartOn: unknown[] = [], millis = POLL_MILLIS) {
+  const seen = useSignal<T | undefined>(undefined);
+  const looks = useRef(0);
+  const keepNewest = async () => {
+    const own = ++looks.current;
+    const value = await look();
+    if (own === looks.current) seen.value = value;
+  };
+  useEvery(millis, keepNewest, restartOn);
+  return seen;
+}
+
+/** The time, for a view that says how old something is. The view is drawn again each second. */
+export function useNow(): number {
+  const [, redraw] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => redraw(Date.now()), 1_000);
+    return () => clearInterval(timer);
+  }, []);
+  return Date.now();
 }
 
 /** What an asynchronous step gives, once it has. */
@@ -92,10 +116,25 @@ export function Card(props: { title: ComponentChildren; children: ComponentChild
   );
 }
 
+/** Why something that is not in the outbox takes so long. */
+export function Delay({ setback }: { setback: Signal<Setback | undefined> }) {
+  return (
+    <div role="status" class="pinned">
+      {setback.value && (
+        <p class="notice waiting">
+          The co-ops' nodes have not agreed on it yet. {setbackWords(setback.value)} Still trying.
+        </p>
+      )}
+    </div>
+  );
+}
+
+export type Fields = (name: string) => string;
+
 interface FormProps {
   readonly button: string;
-  /** Whatever it throws is shown under the form, and what was typed is kept. */
-  readonly onSubmit: (field: (name: string) => string, data: FormData) => Promise<unknown> | unknown;
+  /** Whatever it throws is shown under the form, and what was typed is kept. So it is if it gives `false`. */
+  readonly onSubmit: (field: Fields, data: FormData) => Promise<unknown> | unknown;
   readonly quiet?: boolean;
   readonly children?: ComponentChildren;
 }
@@ -103,14 +142,15 @@ interface FormProps {
 export function Form({ button, onSubmit, quiet, children }: FormProps) {
   const error = useSignal("");
   const isBusy = useSignal(false);
+  const element = useRef<HTMLFormElement>(null);
+  useLayoutEffect(() => keepDraftOf(element.current as HTMLFormElement, button), []);
   const submit = async (form: HTMLFormElement) => {
     if (isBusy.value) return;
     const data = new FormData(form);
     isBusy.value = true;
     error.value = "";
     try {
-      await onSubmit((name) => String(data.get(name) ?? "").trim(), data);
-      form.reset();
+      if ((await onSubmit((name) => String(data.get(name) ?? "").trim(), data)) !== false) form.reset();
     } catch (thrown) {
       error.value = complaint(thrown);
       const first = form.querySelector("input");
@@ -121,6 +161,7 @@ export function Form({ button, onSubmit, quiet, children }: FormProps) {
   };
   return (
     <form
+      ref={element}
       onSubmit={(event) => {
         event.preventDefault();
         submit(event.currentTarget);
@@ -136,31 +177,6 @@ export function Form({ button, onSubmit, quiet, children }: FormProps) {
         </p>
       )}
     </form>
-  );
-}
-
-/** The last step of something that cannot be called off once it is begun, so it no longer offers to. */
-export function Confirm({
-  button,
-  onSubmit,
-  onCancel,
-}: {
-  button: string;
-  onSubmit: () => Promise<unknown>;
-  onCancel: () => void;
-}) {
-  const isBusy = useSignal(false);
-  const submit = () => {
-    isBusy.value = true;
-    return onSubmit().finally(() => {
-      isBusy.value = false;
-    });
-  };
-  return (
-    <div class="row">
-      <Form button={button} onSubmit={submit} />
-      {!isBusy.value && <Form button="Cancel" quiet onSubmit={onCancel} />}
-    </div>
   );
 }
 
@@ -291,3 +307,15 @@ export function wholeNumber(written: string, what: string): bigint {
   if (!/^\d{1,18}$/.test(written)) throw new RangeError(`${what} must be a whole number, in digits only.`);
   return BigInt(written);
 }
+
+export function amountOf(written: string): bigint {
+  const amount = wholeNumber(written, "The amount");
+  if (amount === 0n) throw new RangeError("The amount must be at least 1.");
+  return amount;
+}
+
+export const accountsIn = (written: string) =>
+  written
+    .split(/[\s,;]+/)
+    .filter(Boolean)
+    .map(parseAccountName);

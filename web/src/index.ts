@@ -18,6 +18,7 @@ export {
   NO_BOARD,
   nameOf,
   openMonths,
+  type Vote,
 } from "./access.ts";
 export {
   Action,
@@ -33,6 +34,7 @@ export {
   type Verdict,
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
+export { dayOf, periodOf, startOfMonth } from "./calendar.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
@@ -44,6 +46,7 @@ export { changeOf, type Line, LinePage, pageOf, walkPage } from "./lines.ts";
 export {
   acceptInvitation,
   attestName,
+  checkInvitation,
   draftInvitation,
   formatLink,
   InvitationDraft,
@@ -59,9 +62,20 @@ export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
-export { PaymentRun, type Progress, payRun, progressOf, RunRefused } from "./pay-run.ts";
+export {
+  AlreadyPaid,
+  AlreadyWaiting,
+  type Delivery,
+  type Errand,
+  NotSent,
+  Outbox,
+  type OutboxOptions,
+  type OutboxStore,
+} from "./outbox.ts";
+export { PaymentRun, type Progress, payRun, progressOf, RunRefused, unpaidRows } from "./pay-run.ts";
 export { foldName, isSameName } from "./payment-name.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
+export type { Paid } from "./receipt-book.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
 export { paidRequest } from "./requests.ts";
 export { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
@@ -82,4 +96,5 @@ export {
 } from "./statement.ts";
 export { type Check, Unproved } from "./unproved.ts";
 export { type Learnt, Verifier } from "./verifier.ts";
+export { asMoved, hasPaidMonth } from "./voter.ts";
 export { decode, equal, fromHex, Malformed, toHex } from "./wire.ts";

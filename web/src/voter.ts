@@ -155,10 +155,17 @@ function checkGrant({ key }: Voter, ward: Party, mandate: Mandate, time: bigint)
   return fitIf(hasRoom && !mandate.held && (board.areOfficers || equal(mandate.key, key)));
 }
 
+const spelt = ({ name, recipient }: Monthly) => markOf(3, text.encode(name), varint.encode(recipient));
+const folded = (each: Monthly) => FOLDED | spelt({ ...each, name: foldName(each.name) });
+
+/** A mandate that is not due may also have yet to begin. */
+export const hasPaidMonth = ({ collected }: Account, payment: Monthly, month: bigint) =>
+  payment.nextMonth > month &&
+  collected?.month === month &&
+  collected.marks.some((mark) => mark === folded(payment) || mark === spelt(payment));
+
 function mayHavePaid({ account: { collected }, access }: Party, payment: Monthly, month: bigint): boolean {
   if (collected?.month !== month) return month < (collected?.month ?? 0n);
-  const spelt = ({ name, recipient }: Monthly) => markOf(3, text.encode(name), varint.encode(recipient));
-  const folded = (each: Monthly) => FOLDED | spelt({ ...each, name: foldName(each.name) });
   const ofOthers = access.mandates.flatMap((each) =>
     each.kind === "monthly" && folded(each) !== folded(payment) ? spelt(each) : [],
   );

@@ -1,12 +1,16 @@
-import { accountName, hasKey, MAX_AGE_MILLIS } from "../../src/index.ts";
-import { Card } from "../parts.tsx";
+import { accountName, hasKey, isLocked, MAX_AGE_MILLIS } from "../../src/index.ts";
+import { LOCKED } from "../access-words.ts";
+import { Card, useNow } from "../parts.tsx";
+import { bounceOf, rentsOf } from "../rents.ts";
 import type { Session } from "../session.ts";
 import { credits, figure, span, when } from "../words.ts";
+import { Who } from "./payee.tsx";
 
 export function Balance({ session }: { session: Session }) {
   const { record, access } = session;
   const reading = session.passbook.reading.value;
-  const age = reading ? Math.max(0, Date.now() - Number(reading.time)) : 0;
+  const now = useNow();
+  const age = reading ? Math.max(0, now - Number(reading.time)) : 0;
   const isOld = age > MAX_AGE_MILLIS;
   const remembered = !reading && session.connection.trouble.value && session.passbook.lastKnown;
   const name = session.contacts.cardOf(session.account)?.name;
@@ -45,6 +49,7 @@ export function Balance({ session }: { session: Session }) {
           This account is frozen. It keeps its credits and can be paid, but cannot act. Ask your co-op.
         </p>
       )}
+      {access && isLocked(access) && <p role="status">{LOCKED}</p>}
       {access && !hasKey(access, session.key.publicKey) && (
         <p role="alert">This device's key is no longer the account's, so it can only look.</p>
       )}
@@ -54,7 +59,9 @@ export function Balance({ session }: { session: Session }) {
 
 /** What the member must hear of, whatever they are looking at. */
 export function News({ session }: { session: Session }) {
-  const { arrived, mayBeMore, access } = session;
+  const { arrived, mayBeMore, access, own } = session;
+  const lines = session.passbook.rows.value.map(({ line }) => line);
+  const bounces = own ? rentsOf(own.account, own.record, own.time).flatMap((rent) => bounceOf(rent, lines) ?? []) : [];
   return (
     <div role="status">
       {arrived.value > 0n && (
@@ -75,6 +82,12 @@ export function News({ session }: { session: Session }) {
           </button>
         </p>
       )}
+      {bounces.map(({ position, time, reference, amount, counterparty }) => (
+        <p key={String(position)} class="notice bad">
+          <bdi>“{reference}”</bdi> bounced on {when(time)}: you had too little to pay {credits(amount)} to{" "}
+          <Who session={session} account={counterparty} />.
+        </p>
+      ))}
       {access && access.votes.length > 0 && !access.board.areOfficers && location.hash !== "#keys" && (
         <p class="notice bad">
           Somebody has asked to lock your account, or to change who can use it. <a href="#keys">See the vote</a>

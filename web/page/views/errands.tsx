@@ -1,6 +1,6 @@
-import { accountName, type Entry } from "../../src/index.ts";
-import type { Errand } from "../outbox.ts";
-import { ReceiptButton } from "../parts.tsx";
+import { type Access, accountName, type Entry, type Errand } from "../../src/index.ts";
+import { isInEffect, motionOf, standingWords } from "../access-words.ts";
+import { ReceiptButton, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { figure, operationWords, refusal, setbackWords, when } from "../words.ts";
 
@@ -11,7 +11,7 @@ interface Report {
 }
 
 /** The only place that says "Saved", and it needs a verified receipt to say it. */
-function report({ action, fate }: Errand): Report {
+function report({ action, fate }: Errand, voted: Access | undefined): Report {
   switch (fate.kind) {
     case "waiting": {
       const patience = `Do not do it again: this page keeps trying, and it cannot happen twice. It lapses at ${when(action.expiry)}.`;
@@ -20,16 +20,8 @@ function report({ action, fate }: Errand): Report {
         : "The co-ops' nodes are agreeing on it.";
       return { tone: "waiting", headline: "Waiting", detail };
     }
-    case "receipted": {
-      const { outcome, position } = fate.entry.receipt.inclusion;
-      return outcome.verdict === "done"
-        ? {
-            tone: "good",
-            headline: "Saved",
-            detail: `${creation(fate.entry)}It was done at ${when(fate.entry.receipt.block.header.time)}. Its receipt, for position ${figure(position)}, has been checked.`,
-          }
-        : { tone: "bad", headline: "Refused", detail: `${refusal(outcome.verdict)} Nothing was changed.` };
-    }
+    case "receipted":
+      return receiptReport(fate.entry, voted);
     case "expired":
       return {
         tone: "bad",
@@ -53,32 +45,63 @@ function report({ action, fate }: Errand): Report {
   }
 }
 
+/** @param voted the present access of the account that a vote was on. A vote's receipt says only that it was counted */
+function receiptReport(entry: Entry, voted: Access | undefined): Report {
+  const { operation } = entry.action;
+  const { outcome, position } = entry.receipt.inclusion;
+  const time = when(entry.receipt.block.header.time);
+  const checked = `Its receipt, for position ${figure(position)}, has been checked.`;
+  if (outcome.verdict === "already enrolled") {
+    return { tone: "good", headline: "Done before", detail: `That code was enrolled already. ${creation(entry)}` };
+  }
+  if (outcome.verdict !== "done") {
+    return { tone: "bad", headline: "Refused", detail: `${refusal(outcome.verdict)} Nothing was changed.` };
+  }
+  if (operation.kind !== "vote" && operation.kind !== "recover") {
+    return { tone: "good", headline: "Saved", detail: `${creation(entry)}It was done at ${time}. ${checked}` };
+  }
+  const motion = motionOf(operation);
+  const detail = `${voted ? standingWords(motion, voted) : "Looking at what has come of it…"} ${checked}`;
+  return voted && isInEffect(motion, voted)
+    ? { tone: "good", headline: "Saved", detail }
+    : { tone: "waiting", headline: "Vote counted", detail };
+}
+
 function creation({ action, receipt }: Entry): string {
   const { created } = receipt.inclusion.outcome;
   if (created !== undefined && action.operation.kind === "enrol") return `Their account is ${accountName(created)}. `;
   return created !== undefined && action.operation.kind === "createSpace" ? `It is space ${created}. ` : "";
 }
 
-export function Errands({ session: { outbox, connection } }: { session: Session }) {
+function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
+  const { fate } = errand;
+  const { operation } = errand.action;
+  const isCounted = fate.kind === "receipted" && (operation.kind === "vote" || operation.kind === "recover");
+  const voted = useWatched(async () => (isCounted ? session.read(operation.account) : undefined), [isCounted]).value
+    ?.access;
+  const { tone, headline, detail } = report(errand, voted);
+  return (
+    <div class={`errand is-${tone}`}>
+      <span class="grow">
+        <strong class={tone}>{headline}:</strong> {operationWords(operation, voted)}
+        <small>{detail}</small>
+      </span>
+      {fate.kind === "receipted" && <ReceiptButton client={session.connection.client} entry={fate.entry} />}
+      {fate.kind !== "waiting" && (
+        <button type="button" class="link" onClick={() => session.outbox.dismiss(errand)}>
+          Close
+        </button>
+      )}
+    </div>
+  );
+}
+
+export function Errands({ session }: { session: Session }) {
   return (
     <div class="errands" role="log" aria-label="Your actions">
-      {outbox.errands.value.map((errand) => {
-        const { tone, headline, detail } = report(errand);
-        return (
-          <div key={errand.id} class={`errand is-${tone}`}>
-            <span class="grow">
-              <strong class={tone}>{headline}:</strong> {operationWords(errand.action.operation)}
-              <small>{detail}</small>
-            </span>
-            {errand.fate.kind === "receipted" && <ReceiptButton client={connection.client} entry={errand.fate.entry} />}
-            {tone !== "waiting" && (
-              <button type="button" class="link" onClick={() => outbox.dismiss(errand)}>
-                Close
-              </button>
-            )}
-          </div>
-        );
-      })}
+      {session.errands.value.map((errand) => (
+        <ErrandView key={errand.id} session={session} errand={errand} />
+      ))}
     </div>
   );
 }

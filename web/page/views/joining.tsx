@@ -10,7 +10,9 @@ import {
   parseKeyFile,
   provePossession,
   queries,
+  SigningKey,
 } from "../../src/index.ts";
+import { ConfirmedForm } from "../confirmation.tsx";
 import type { Connection } from "../connection.ts";
 import type { DeviceKey } from "../device-key.ts";
 import type { Keyring } from "../keyring.ts";
@@ -18,6 +20,7 @@ import { Card, Field, FileDrop, Focused, Form, Loaded, POLL_MILLIS, useEvery, WA
 import type { Session } from "../session.ts";
 import { complaint, counted, keyWords, when } from "../words.ts";
 import { Code, OpenLink } from "./codes.tsx";
+import { BROWSERS_FORGET, withKeyFile } from "./key-file.tsx";
 
 const MAX_KEY_FILE_BYTES = 4_096;
 
@@ -44,13 +47,22 @@ function NoKey({ keyring }: { keyring: Keyring }) {
       error.value = complaint(thrown);
     }
   };
+  const makeKey = () => {
+    const file = { key: SigningKey.generate(), account: undefined };
+    return withKeyFile(file, {
+      title: "Your new key",
+      says: [BROWSERS_FORGET],
+      button: "I have saved it",
+      act: () => keyring.restore(file),
+    });
+  };
   return (
     <div class="columns">
       <div>
         <OpenLink title="Have a link from your steward?" />
         <Card title="New here?">
           <p>Without a link, make a key now, and send its code to your steward. There is no password.</p>
-          <Form button="Make my key" quiet onSubmit={() => keyring.ownKey()} />
+          <ConfirmedForm button="Make my key" quiet review={makeKey} />
         </Card>
       </div>
       <Card title="Have an account already?">
@@ -92,6 +104,12 @@ function NewDevice({
     else if (keyring.wasOffered) await keyring.lookForAccount(device);
   };
   useEvery(POLL_MILLIS, look, [], WAITING_MILLIS);
+  const startAgain = () => ({
+    title: "Throw this device's key away?",
+    says: ["Its link stops working at once. Whoever has agreed to it must agree to the new one."],
+    button: "Throw it away",
+    act: () => keyring.forget(),
+  });
   return (
     <Card title={`Let this device into ${accountName(account)}`} class="narrow">
       <p>
@@ -108,7 +126,7 @@ function NewDevice({
         {progressOf(access.value, device)}
       </p>
       <Form button="Ask to be enrolled instead" quiet onSubmit={() => keyring.stopAsking()} />
-      <Form button="Start again" quiet onSubmit={() => confirm("Throw this device's key away?") && keyring.forget()} />
+      <ConfirmedForm button="Start again" quiet review={startAgain} />
     </Card>
   );
 }

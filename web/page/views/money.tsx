@@ -1,33 +1,45 @@
+import { Card } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { Balance } from "./balance.tsx";
 import { OpenLink } from "./codes.tsx";
+import { BROWSERS_FORGET, MakeSpareKey } from "./key-file.tsx";
 import { OwnMandates } from "./mandates.tsx";
 import { Pay, Request } from "./pay.tsx";
 import { Statement } from "./statement.tsx";
 import { Steward } from "./steward.tsx";
 
 export function Money({ session }: { session: Session }) {
-  const { access } = session;
-  const isUnprotected = access?.keys.length === 1 && access.board.trustees.length === 0;
+  const { own, isOnlyKey, mustMakeSpare } = session;
   return (
     <div class="columns">
       <div>
         <Balance session={session} />
-        {isUnprotected && (
-          <p class="notice">
-            Only this device can open your account. <a href="#keys">Name guardians, or add a device</a>, in case you
-            lose it.
-          </p>
+        {mustMakeSpare && (
+          <Card title="First, keep your credits safe">
+            <p>Only this browser has your key. {BROWSERS_FORGET} Your credits would be lost with it.</p>
+            <MakeSpareKey session={session} />
+            <p>
+              Or <a href="#keys">name guardians, or add a device</a>.
+            </p>
+          </Card>
         )}
-        {!access?.board.areOfficers && <Pay session={session} />}
-        <Request session={session} />
-        {session.record?.steward && <Steward session={session} />}
+        {!mustMakeSpare && (
+          <>
+            {isOnlyKey && (
+              <p class="notice">
+                Only this device {session.keyring.hasFile && "and its key file "}can open your account.{" "}
+                <a href="#keys">Name guardians, or add a device</a>, in case you lose it.
+              </p>
+            )}
+            {!own?.access.board.areOfficers && <Pay session={session} />}
+            <Request session={session} />
+            {own?.record.steward && <Steward session={session} />}
+            <OpenLink title="Pay a request" />
+          </>
+        )}
+        {own && <OwnMandates {...own} />}
       </div>
-      <div>
-        <Statement session={session} />
-        <OpenLink title="Pay a request" />
-        {access && <OwnMandates session={session} access={access} />}
-      </div>
+      <Statement session={session} />
     </div>
   );
 }

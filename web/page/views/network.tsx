@@ -1,19 +1,24 @@
 import { useSignal } from "@preact/signals";
 import { equal, type Governance, queries, type Reading, supermajority } from "../../src/index.ts";
 import type { Connection } from "../connection.ts";
-import { Card, useEvery } from "../parts.tsx";
-import { changeWords, counted, figure, hostOf, when } from "../words.ts";
+import { Card, useEvery, useNow, useWatched } from "../parts.tsx";
+import { changeWords, counted, figure, hostOf, span, when } from "../words.ts";
 import { drawable, Graph, type GraphJson, type SeatJson } from "./graph.tsx";
 
 const REFRESH_MILLIS = 1_000;
 /** This view is watched without being touched. */
 const WATCHED_MILLIS = 60_000;
+/** A page that is left alone looks ever less often, and must then say how old its picture is. */
+const FRESH_MILLIS = 5_000;
 const SAMPLES_AVERAGED = 10;
+const SLOW_SEATS_MILLIS = 10_000;
+const MAX_SLOW_SEATS = 20;
 const LAGGING_ROUNDS = 5;
 const PROPOSAL_LIFE_MILLIS = 30n * 86_400_000n;
 
 interface Sample {
   readonly node: string;
+  readonly takenAt: number;
   readonly graph: GraphJson;
   readonly reading: Reading<Governance | undefined>;
 }
@@ -29,7 +34,7 @@ export function Network({ connection }: { connection: Connection }) {
       const reading = await connection.read(queries.governance());
       const sample = await connection.client.nodes.run(async (link, attempt) => {
         const graph = drawable(await link.json(`/v1/graph?first_seat=${firstSeat.value}`, attempt));
-        return { node: link.address, graph, reading };
+        return { node: link.address, takenAt: Date.now(), graph, reading };
       }, connection.once);
       if (!isPaused.value)
         samples.value = [...samples.value.filter(({ node }) => node === sample.node), sample].slice(-SAMPLES_AVERAGED);
@@ -38,6 +43,7 @@ export function Network({ connection }: { connection: Connection }) {
     WATCHED_MILLIS,
   );
 
+  const now = useNow();
   const [oldest, newest] = [samples.value[0], samples.value.at(-1)];
   const governance = newest?.reading.value;
   if (!oldest || !newest || !governance)
@@ -46,13 +52,20 @@ export function Network({ connection }: { connection: Connection }) {
         <p>Looking…</p>
       </Card>
     );
+  const isOld = now - newest.takenAt > FRESH_MILLIS;
   const show = (id: number) => {
     firstSeat.value = id;
     isPaused.value = false;
   };
   return (
     <>
-      <Figures oldest={oldest} newest={newest} />
+      {isOld && (
+        <p class="notice pinned">
+          This is how it was {span(now - newest.takenAt)} ago. {isPaused.value ? "Press Resume" : "Touch the page"} to
+          look again.
+        </p>
+      )}
+      <Figures oldest={oldest} newest={newest} isOld={isOld} />
       <Proposals governance={governance} now={newest.reading.time} />
       <Card title="The graph">
         <p>
@@ -71,7 +84,8 @@ export function Network({ connection }: { connection: Connection }) {
         </button>
       </Card>
       <Card title="Nodes">
-        <Seats graph={newest.graph} onChoose={show} />
+        <Seats graph={newest.graph} isOld={isOld} onChoose={show} />
+        <SlowSeats connection={connection} />
         <Convictions governance={governance} />
         <small>
           The rate, the count of actions and the suspensions are checked. The rest is only how the node at{" "}
@@ -86,14 +100,14 @@ const roundsBehind = (graph: GraphJson, seat: SeatJson) =>
   seat.newestRound === null ? Infinity : graph.round - seat.newestRound;
 const keepsUp = (graph: GraphJson, seat: SeatJson) => seat.connected && roundsBehind(graph, seat) < LAGGING_ROUNDS;
 
-function Figures({ oldest, newest }: { oldest: Sample; newest: Sample }) {
+function Figures({ oldest, newest, isOld }: { oldest: Sample; newest: Sample; isOld: boolean }) {
   const { graph, reading } = newest;
   const seconds = Number(reading.time - oldest.reading.time) / 1000;
   const rate = Number(reading.position - oldest.reading.position) / seconds;
   const receipts = graph.receipts - oldest.graph.receipts;
   const waitSeconds = (graph.waitedSeconds - oldest.graph.waitedSeconds) / receipts;
   const figures = {
-    [`nodes keep up (${supermajority(graph.seats.length)} needed)`]: `${graph.seats.filter((seat) => keepsUp(graph, seat)).length} of ${graph.seats.length}`,
+    [`nodes ${isOld ? "kept" : "keep"} up (${supermajority(graph.seats.length)} needed)`]: `${graph.seats.filter((seat) => keepsUp(graph, seat)).length} of ${graph.seats.length}`,
     "actions a second": seconds > 0 ? figure(Number(rate.toPrecision(2))) : "–",
     "average wait at this node": receipts > 0 ? `${waitSeconds.toFixed(2)} s` : "–",
     "actions so far": figure(reading.position),
@@ -109,10 +123,10 @@ function Figures({ oldest, newest }: { oldest: Sample; newest: Sample }) {
   );
 }
 
-function Seats({ graph, onChoose }: { graph: GraphJson; onChoose: (id: number) => void }) {
+function Seats({ graph, isOld, onChoose }: { graph: GraphJson; isOld: boolean; onChoose: (id: number) => void }) {
   const standing = (seat: SeatJson) => {
     const behind = roundsBehind(graph, seat);
-    if (keepsUp(graph, seat)) return { tone: "good", words: "keeps up" };
+    if (keepsUp(graph, seat)) return { tone: "good", words: isOld ? "kept up" : "keeps up" };
     if (!seat.connected) return { tone: "bad", words: "not connected" };
     return { tone: "slow", words: behind === Infinity ? "silent" : `${counted(behind, "round")} behind` };
   };
@@ -134,6 +148,30 @@ function Seats({ graph, onChoose }: { graph: GraphJson; onChoose: (id: number) =
         </li>
       ))}
     </ul>
+  );
+}
+
+function SlowSeats({ connection: { client, once } }: { connection: Connection }) {
+  const look = () =>
+    client.nodes.run(async (link, attempt) => {
+      const { seats } = await link.json<{ seats: { id: number; slow: boolean }[] }>("/v1/seats", attempt);
+      return {
+        node: link.address,
+        time: BigInt(Date.now()),
+        ids: seats.filter(({ slow }) => slow).map(({ id }) => Number(id)),
+      };
+    }, once);
+  const slow = useWatched(look, [], SLOW_SEATS_MILLIS).value;
+  if (!slow?.ids.length) return null;
+  return (
+    <p class="waiting">
+      Late or missing signatures, as {hostOf(slow.node)} saw them at {when(slow.time)}:{" "}
+      {slow.ids
+        .slice(0, MAX_SLOW_SEATS)
+        .map((id) => `node ${id}`)
+        .join(", ")}
+      {slow.ids.length > MAX_SLOW_SEATS && ` and ${slow.ids.length - MAX_SLOW_SEATS} more`}.
+    </p>
   );
 }
 

@@ -1,208 +1,145 @@
 /** Paying: by number, by a request, or from contacts. All three end in the same confirmation. */
 import { useSignal } from "@preact/signals";
+import { formatLink, type LinkOf, paidRequest, parseAccountName } from "../../src/index.ts";
+import { Confirmation, ConfirmedForm, type Question } from "../confirmation.tsx";
 import {
-  accountName,
-  formatLink,
-  type LinkOf,
-  type NameCard,
-  type Operation,
-  parseAccountName,
-  queries,
-} from "../../src/index.ts";
-import type { Paid } from "../outbox.ts";
-import {
+  amountOf,
   Card,
-  Confirm,
   Field,
+  type Fields,
   Focused,
   Form,
   Loaded,
   POLL_MILLIS,
   useEvery,
   WAITING_MILLIS,
-  wholeNumber,
 } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { credits, when } from "../words.ts";
+import { credits } from "../words.ts";
 import { Code } from "./codes.tsx";
+import { type Payee, PayeeName, payeeOf } from "./payee.tsx";
+import { reviewPayment, type Terms } from "./payment.tsx";
 
-type Fields = (name: string) => string;
-
-export interface Payee {
-  readonly account: bigint;
-  readonly coop: bigint;
-  /** Only if it holds. */
-  readonly card: NameCard | undefined;
-  readonly hasFalseName: boolean;
-}
-
-export async function payeeOf(
-  session: Session,
-  account: bigint,
-  card = session.contacts.cardOf(account),
-): Promise<Payee> {
-  const [{ value }, name] = await Promise.all([
-    session.connection.read(queries.account(account)),
-    session.contacts.verifiedName(account, card),
-  ]);
-  if (!value) throw new RangeError("There is no account with that number.");
-  return { account, coop: value.coop, card: name ? card : undefined, hasFalseName: card !== undefined && !name };
-}
-
-export function amountOf(written: string): bigint {
-  const amount = wholeNumber(written, "The amount");
-  if (amount === 0n) throw new RangeError("The amount must be at least 1.");
-  return amount;
-}
-
-export function PayeeName({ payee: { account, coop, card, hasFalseName } }: { payee: Payee }) {
-  return (
-    <p class="payee" data-testid="payee">
-      <strong>{card ? <bdi>{card.name}</bdi> : `Account ${accountName(account)}`}</strong>
-      {card ? (
-        <small class="good">
-          Co-op {String(coop)} vouches for this name of account {accountName(account)}.
-        </small>
-      ) : (
-        <small>Of co-op {String(coop)}. Nobody vouches for a name.</small>
-      )}
-      {hasFalseName && <small class="bad">The name that came with it does not hold. Make sure of the number.</small>}
-    </p>
-  );
-}
-
-interface Draft {
-  readonly payee: Payee;
-  readonly transfer: Operation & { kind: "transfer" };
-  readonly earlier: Paid | undefined;
-}
-
-async function draftOf(session: Session, payee: Payee, amount: bigint, reference: string): Promise<Draft> {
-  if (payee.account === session.account) throw new RangeError("That is your own account.");
-  const balance = (await session.connection.read(queries.account(session.account))).value?.balance ?? 0n;
-  if (amount > balance) throw new RangeError(`You have only ${credits(balance)}.`);
-  const transfer = { kind: "transfer", recipient: payee.account, amount, reference } as const;
-  return { payee, transfer, earlier: await session.outbox.lastPaid(transfer) };
-}
-
-function Confirmation({
-  session,
-  draft: { payee, transfer, earlier },
-  close,
-}: {
-  session: Session;
-  draft: Draft;
-  close: () => void;
-}) {
-  const pay = async () => {
-    await session.outbox.send(transfer, earlier);
-    if (payee.card) session.contacts.keep(payee.account, payee.card);
-    close();
-  };
-  return (
-    <Focused>
-      <p class="amount">{credits(transfer.amount)}</p>
-      <PayeeName payee={payee} />
-      {transfer.reference && (
-        <p>
-          For <bdi>“{transfer.reference}”</bdi>.
-        </p>
-      )}
-      {earlier && (
-        <p class="bad">
-          You have paid the very same already: on {when(earlier.time)}, at position {String(earlier.position)}. Go on
-          only if you mean to pay a second time.
-        </p>
-      )}
-      <p class="faint">A payment is public, and cannot be taken back.</p>
-      <Confirm button={earlier ? "Pay once more" : "Pay now"} onSubmit={pay} onCancel={close} />
-    </Focused>
-  );
-}
+const termsIn = (field: Fields): Terms => ({ amount: amountOf(field("amount")), reference: field("reference") });
 
 const ReferenceField = ({ label, initial }: { label: string; initial?: string }) => (
   <Field label={label} name="reference" initial={initial} optional hint="Optional. Anyone can read it." />
 );
 
 export function Pay({ session }: { session: Session }) {
-  const draft = useSignal<Draft | undefined>(undefined);
   const review = async (field: Fields) => {
-    const [recipient, amount] = [parseAccountName(field("recipient")), amountOf(field("amount"))];
-    draft.value = await draftOf(session, await payeeOf(session, recipient), amount, field("reference"));
-  };
-  const close = () => {
-    draft.value = undefined;
+    const [recipient, terms] = [parseAccountName(field("recipient")), termsIn(field)];
+    return reviewPayment(session, await payeeOf(session, recipient), terms);
   };
   const contacts = session.contacts.all.value.filter(({ account }) => account !== session.account);
   return (
     <Card title="Pay">
-      {draft.value ? (
-        <Confirmation session={session} draft={draft.value} close={close} />
-      ) : (
-        <>
-          <ul class="chips" aria-label="Contacts">
-            {contacts.map((contact) => (
-              <li key={String(contact.account)}>
-                <a href={formatLink("", contact)}>
-                  <bdi>{contact.card?.name}</bdi>
-                </a>
-              </li>
-            ))}
-          </ul>
-          <Form button="Review" onSubmit={review}>
-            <div class="pair">
-              <Field label="To account" name="recipient" hint="Such as 1042-76" />
-              <Field label="Credits" name="amount" numeric />
-            </div>
-            <ReferenceField label="Reference" />
-          </Form>
-        </>
-      )}
+      <ul class="chips" aria-label="Contacts">
+        {contacts.map((contact) => (
+          <li key={String(contact.account)}>
+            <a href={formatLink("", contact)}>
+              <bdi>{contact.card?.name}</bdi>
+            </a>
+          </li>
+        ))}
+      </ul>
+      <ConfirmedForm button="Review" review={review}>
+        <div class="pair">
+          <Field label="To account" name="recipient" hint="Such as 1042-76" />
+          <Field label="Credits" name="amount" numeric />
+        </div>
+        <ReferenceField label="Reference" />
+      </ConfirmedForm>
     </Card>
   );
 }
 
-export function Requested({ session, link }: { session: Session; link: LinkOf<"pay"> }) {
-  const draft = useSignal<Draft | undefined>(undefined);
-  const close = () => {
-    location.hash = "account";
-  };
-  const load = async () => {
-    const payee = await payeeOf(session, link.account, link.card);
-    if (link.amount > 0n && payee.account !== session.account)
-      draft.value = await draftOf(session, payee, link.amount, link.reference ?? "");
-    return payee;
-  };
-  const view = (payee: Payee) => {
-    const { account, card } = payee;
-    if (draft.value) return <Confirmation session={session} draft={draft.value} close={close} />;
-    const review = async (field: Fields) => {
-      draft.value = await draftOf(session, payee, amountOf(field("amount")), field("reference"));
-    };
-    const then = (change: () => void) => () => {
-      change();
-      close();
-    };
-    return (
-      <>
-        <PayeeName payee={payee} />
-        {account !== session.account && (
-          <Form button="Review" onSubmit={review}>
-            <Field label="Credits" name="amount" numeric />
-            <ReferenceField label="Reference" initial={link.reference} />
-          </Form>
-        )}
-        {card && <Form button="Keep this name" quiet onSubmit={then(() => session.contacts.keep(account, card))} />}
-        {session.contacts.cardOf(account) && (
-          <Form button="Forget this name" quiet onSubmit={then(() => session.contacts.forget(account))} />
-        )}
-      </>
-    );
-  };
+const leave = () => {
+  location.hash = "account";
+};
+
+const thenLeave = (question: Question): Question => ({
+  ...question,
+  async act() {
+    await question.act();
+    leave();
+  },
+});
+
+interface RequestProps {
+  readonly session: Session;
+  readonly link: LinkOf<"pay">;
+  readonly payee: Payee;
+}
+
+export function Requested({ session, link }: Omit<RequestProps, "payee">) {
+  const isOwn = link.account === session.account;
+  const View = link.amount > 0n && !isOwn ? Bill : Contact;
   return (
-    <Card title={link.account === session.account ? "Your name" : "Pay"} class="narrow">
-      <Loaded load={load}>{view}</Loaded>
+    <Card title={isOwn ? "Your name" : "Pay"} class="narrow">
+      <Loaded load={() => payeeOf(session, link.account, link.card)}>
+        {(payee) => <View session={session} link={link} payee={payee} />}
+      </Loaded>
     </Card>
+  );
+}
+
+/** A request for an amount, which the ledger pays once. */
+function Bill({ session, link: { amount, reference = "", made = 0n }, payee }: RequestProps) {
+  const request = { kind: "payRequest", recipient: payee.account, amount, reference, made } as const;
+  const review = () => reviewPayment(session, payee, request);
+  const reviewIfUnpaid = async () =>
+    paidRequest((await session.read(session.account)).record, request) === made ? undefined : review();
+  return (
+    <Loaded load={reviewIfUnpaid}>
+      {(question) =>
+        question ? (
+          <Confirmation question={question} onClose={leave} />
+        ) : (
+          <>
+            <p class="notice good" role="status">
+              <strong>Already paid.</strong> Your account has paid {made > 0n ? "this" : "such a"} request for{" "}
+              {credits(amount)}
+              {reference && <bdi>, “{reference}”</bdi>}.
+            </p>
+            <ConfirmedForm button="Pay it a second time" quiet review={() => review().then(thenLeave)} />
+          </>
+        )
+      }
+    </Loaded>
+  );
+}
+
+/** A name, or a request for any amount. */
+function Contact({ session, link, payee }: RequestProps) {
+  const { contacts } = session;
+  const { account, card } = payee;
+  const keep = () => {
+    if (card) contacts.keep(account, card);
+    leave();
+  };
+  const forget = () =>
+    thenLeave({
+      title: "Forget this name?",
+      says: ["To get it back, you need its link again."],
+      button: "Forget it",
+      act: () => contacts.forget(account),
+    });
+  return (
+    <>
+      <PayeeName payee={payee} />
+      {account !== session.account && (
+        <ConfirmedForm
+          button="Review"
+          review={(field) => reviewPayment(session, payee, termsIn(field)).then(thenLeave)}
+        >
+          <Field label="Credits" name="amount" numeric />
+          <ReferenceField label="Reference" initial={link.reference} />
+        </ConfirmedForm>
+      )}
+      {card && <Form button="Keep this name" quiet onSubmit={keep} />}
+      {contacts.cardOf(account) && <ConfirmedForm button="Forget this name" quiet review={forget} />}
+    </>
   );
 }
 
@@ -210,12 +147,11 @@ export function Request({ session }: { session: Session }) {
   const { account, contacts } = session;
   const link = useSignal<LinkOf<"pay"> | undefined>(undefined);
   const ask = (field: Fields) => {
-    const request = contacts.request(
-      account,
-      contacts.cardOf(account),
-      field("amount") ? amountOf(field("amount")) : 0n,
-      field("reference"),
-    );
+    const amount = field("amount") ? amountOf(field("amount")) : 0n;
+    const request = {
+      ...contacts.request(account, contacts.cardOf(account), amount, field("reference")),
+      made: amount > 0n ? session.connection.now / 1000n : undefined,
+    };
     formatLink("", request); // It throws if the reference is too long.
     link.value = request;
   };

@@ -1,7 +1,9 @@
+import { ConfirmedForm } from "../confirmation.tsx";
 import { Connection } from "../connection.ts";
 import type { Keyring } from "../keyring.ts";
 import { Card, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
+import { credits } from "../words.ts";
 import { connectTo, NodesField } from "./connect.tsx";
 import { OtherAccount } from "./joining.tsx";
 
@@ -14,31 +16,47 @@ export function Settings({
   keyring: Keyring;
   session: Session | undefined;
 }) {
-  const removeKey = () => {
-    const isWaiting = session?.outbox.errands.value.some(({ fate }) => fate.kind === "waiting");
-    const warning = isWaiting ? " Something that you did is still waiting, and may yet happen." : "";
-    return (
-      confirm(
-        `Remove your key and your receipts from this browser? Without another device or guardians, the account is lost for good.${warning}`,
-      ) && keyring.forget()
-    );
+  const removeKey = async () => {
+    await session?.refresh().catch(() => {});
+    const balance = session?.passbook.lastKnown?.balance ?? 0n;
+    if (!keyring.hasFile && balance > 0n && (session?.isOnlyKey || !session?.own)) {
+      throw new RangeError(
+        `This may be the only key to ${credits(balance)}. First download a spare key, or add a device, under Keys.`,
+      );
+    }
+    return {
+      title: "Remove your key from this browser?",
+      says: [
+        "It goes at once, with your receipts. Without a key file, another device or guardians, the account is lost for good.",
+        session?.errands.value.some(({ fate }) => fate.kind === "waiting") &&
+          "Something that you did is still waiting, and may yet happen.",
+      ],
+      button: "Yes, remove it",
+      act: () => keyring.forget(),
+    };
   };
   const toggleOthers = () => {
     connection.keepsToList = !connection.keepsToList;
     location.reload();
   };
-  const changeNetwork = async () => {
-    await Connection.forget();
-    location.reload();
-  };
+  const changeNetwork = () => ({
+    title: "Change to another network?",
+    says: ["Your key stays in this browser. To come back, you need this network's id and one of its nodes."],
+    button: "Yes, change",
+    act: () => Connection.forget().then(() => location.reload()),
+  });
   return (
     <div class="columns">
       <div>
         {keyring.key.value && (
           <Card title="Your key">
-            <p>It was made for this browser, and cannot be copied out of it.</p>
+            <p>
+              {keyring.hasFile
+                ? "It is in this browser, and in your key file."
+                : "It is in this browser, and cannot be copied out of it."}
+            </p>
             <OtherAccount keyring={keyring} />
-            <Form button="Remove it from this browser" quiet onSubmit={removeKey} />
+            <ConfirmedForm button="Remove it from this browser" quiet review={removeKey} />
           </Card>
         )}
         <Card title="Keep your own copy of this page">
@@ -66,7 +84,7 @@ export function Settings({
             : "This page also asks a few near nodes whose co-ops offer them to all. They see which account you look at."}
         </p>
         <Form button={connection.keepsToList ? "Ask others too" : "Ask only these"} quiet onSubmit={toggleOthers} />
-        <Form button="Change to another network" quiet onSubmit={changeNetwork} />
+        <ConfirmedForm button="Change to another network" quiet review={changeNetwork} />
       </Card>
     </div>
   );

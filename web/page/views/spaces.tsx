@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import { findSpaces, queries, type Role, type Space } from "../../src/index.ts";
-import { Card, Choice, Field, Form, useEvery } from "../parts.tsx";
+import { ConfirmedForm } from "../confirmation.tsx";
+import { Card, Choice, Field, type Fields, Form, useEvery } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { counted } from "../words.ts";
 
@@ -9,13 +10,17 @@ const OPEN = "Anyone";
 
 export function Spaces({ session }: { session: Session }) {
   const found = useSignal<{ number: bigint; space: Space }[] | undefined>(undefined);
-  const find = async (field: (name: string) => string) => {
+  const find = async (field: Fields) => {
     const words = field("space");
     if (/^\d{1,18}$/.test(words)) location.hash = `spaces/${words}`;
     else found.value = await findSpaces(session.connection.client, words, session.connection.once);
   };
-  const create = (field: (name: string) => string) =>
-    session.outbox.send({ kind: "createSpace", name: field("name"), open: field("who") === OPEN });
+  const create = (field: Fields) => ({
+    title: `Start the space “${field("name")}”?`,
+    says: [`${field("who")} may join it. It starts at once, and cannot be renamed or closed. Anyone can read it.`],
+    button: "Yes, start it",
+    act: () => session.outbox.send({ kind: "createSpace", name: field("name"), open: field("who") === OPEN }),
+  });
   return (
     <div class="columns">
       <OwnSpaces session={session} />
@@ -32,10 +37,10 @@ export function Spaces({ session }: { session: Session }) {
           {found.value?.length === 0 && <p role="status">None was found.</p>}
         </Card>
         <Card title="Start a space">
-          <Form button="Start it" onSubmit={create}>
+          <ConfirmedForm button="Start it" review={create}>
             <Field label="Its name" name="name" />
             <Choice label="Who may join" name="who" options={[OPEN, "Only those invited"]} />
-          </Form>
+          </ConfirmedForm>
         </Card>
       </div>
     </div>

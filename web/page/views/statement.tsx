@@ -2,52 +2,67 @@ import { useSignal } from "@preact/signals";
 import {
   accountName,
   changeOf,
+  dayOf,
   entryAt,
   type Line,
+  periodOf,
   type StatementRow,
+  searchable,
   statement,
   statementAsCsv,
   statementAsOfx,
   type Statement as WholeStatement,
 } from "../../src/index.ts";
-import { Card, download, Field, Form } from "../parts.tsx";
+import { Card, download, Field, type Fields, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { complaint, counted, credits, figure, when } from "../words.ts";
+import { Who } from "./payee.tsx";
 
 /** More would only make the page slow. The files have them all. */
 const MAX_SHOWN_PAYMENTS = 2_000;
-const DAY_MILLIS = 86_400_000n;
 
 export function Statement({ session }: { session: Session }) {
   const chosen = useSignal<WholeStatement | undefined>(undefined);
-  const choose = async (field: (name: string) => string) => {
+  const choose = async (field: Fields) => {
     const { client, once } = session.connection;
-    const period = { from: startOf(field("from")), until: startOf(field("to")) + DAY_MILLIS };
+    const period = periodOf(field("from"), field("to"));
     chosen.value = await statement(client, session.account, period, once);
   };
   const close = () => {
     chosen.value = undefined;
   };
-  const today = new Date().toISOString().slice(0, 10);
+  const today = dayOf(session.connection.now);
+  const sought = useSignal("");
   return (
     <Card title="Statement">
+      <input
+        type="search"
+        aria-label="Search these payments"
+        placeholder="Search these payments"
+        onInput={({ currentTarget }) => (sought.value = currentTarget.value)}
+      />
       {chosen.value ? (
-        <OfPeriod session={session} whole={chosen.value} close={close} />
+        <OfPeriod session={session} whole={chosen.value} sought={sought.value} close={close} />
       ) : (
         <>
-          <Newest session={session} />
           <details>
             <summary>Any period, and files</summary>
             <Form button="Show this period" quiet onSubmit={choose}>
               <div class="pair">
-                <Field label="First day" name="from" initial={`${today.slice(0, 8)}01`} hint="Days are in UTC." />
+                <Field
+                  label="First day"
+                  name="from"
+                  initial={`${today.slice(0, 8)}01`}
+                  hint="Or a month, like 2027-05."
+                />
                 <Field label="Last day" name="to" initial={today} />
               </div>
             </Form>
           </details>
+          <Newest session={session} sought={sought.value} />
         </>
       )}
-      {(chosen.value || session.passbook.isCaughtUp) && (
+      {!sought.value && (chosen.value || session.passbook.isCaughtUp) && (
         <small>
           It has been checked that these are all the payments
           {!chosen.value && session.passbook.hasEarlier && " since the oldest shown"}: no node can leave one out, or
@@ -58,17 +73,15 @@ export function Statement({ session }: { session: Session }) {
   );
 }
 
-function startOf(day: string): bigint {
-  const millis = Date.parse(`${day}T00:00:00Z`);
-  if (!(millis >= 0) || !new Date(millis).toISOString().startsWith(day)) {
-    throw new RangeError("Write a day like 2027-05-31.");
-  }
-  return BigInt(millis);
+interface Props {
+  readonly session: Session;
+  /** Only payments with all of these words are shown. */
+  readonly sought: string;
 }
 
 const paymentsIn = (rows: readonly StatementRow[]) => rows.filter(({ line }) => line.flow !== "none");
 
-function Newest({ session }: { session: Session }) {
+function Newest({ session, sought }: Props) {
   const { passbook } = session;
   const payments = paymentsIn(passbook.rows.value);
   const trouble = passbook.trouble.value;
@@ -77,15 +90,15 @@ function Newest({ session }: { session: Session }) {
     <>
       {trouble !== undefined && <p class="bad">The newest lines are missing. {complaint(trouble)}</p>}
       {isEmpty && <p class="faint">No payments yet.</p>}
-      <Payments session={session} payments={payments} />
+      <Payments session={session} sought={sought} payments={payments} />
       {passbook.hasEarlier && <Form button="Look further back" quiet onSubmit={() => passbook.lookEarlier()} />}
     </>
   );
 }
 
-function OfPeriod({ session, whole, close }: { session: Session; whole: WholeStatement; close: () => void }) {
+function OfPeriod({ session, sought, whole, close }: Props & { whole: WholeStatement; close: () => void }) {
   const payments = paymentsIn(whole.rows);
-  const name = `statement-${accountName(whole.account)}-${new Date(Number(whole.period.from)).toISOString().slice(0, 10)}`;
+  const name = `statement-${accountName(whole.account)}-${dayOf(whole.period.from)}`;
   const { network } = session.connection.client.verifier;
   return (
     <>
@@ -99,27 +112,57 @@ function OfPeriod({ session, whole, close }: { session: Session; whole: WholeSta
         <Form button="Save as OFX" onSubmit={() => download(`${name}.ofx`, statementAsOfx(whole, network))} />
         <Form button="Back to the newest" quiet onSubmit={close} />
       </div>
-      <Payments session={session} payments={payments.slice(0, MAX_SHOWN_PAYMENTS)} />
+      <Payments session={session} sought={sought} payments={payments} most={MAX_SHOWN_PAYMENTS} />
     </>
   );
 }
 
-function Payments({ session, payments }: { session: Session; payments: readonly StatementRow[] }) {
+function Payments({ session, sought, payments, most }: Props & { payments: readonly StatementRow[]; most?: number }) {
+  const words = searchable(sought).split(/\s+/).filter(Boolean);
+  const isSought = ({ line: { counterparty, reference, amount, time } }: StatementRow) => {
+    const name = session.contacts.cardOf(counterparty)?.name;
+    const text = searchable([accountName(counterparty), name, reference, amount, figure(amount), when(time)].join(" "));
+    return words.every((word) => text.includes(word));
+  };
+  const found = words.length > 0 ? payments.filter(isSought) : payments;
   return (
-    <ul class="lines">
-      {payments.map(({ line }) => (
-        <Payment key={String(line.position)} session={session} line={line} />
-      ))}
-    </ul>
+    <>
+      {words.length > 0 && (
+        <p role="status">
+          Found {figure(found.length)} among these {counted(payments.length, "payment")}.
+        </p>
+      )}
+      <ul class="lines">
+        {found.slice(0, most).map(({ line }) => (
+          <Payment key={String(line.position)} session={session} line={line} />
+        ))}
+      </ul>
+    </>
   );
 }
 
-function heading({ flow, counterparty, verdict, amount }: Line): string {
-  if (flow === "issued") return "Issued by the co-ops";
-  if (flow !== "unmoved") return `${flow === "paid" ? "To" : "From"} ${accountName(counterparty)}`;
-  return verdict === "done"
-    ? `${credits(amount)} to this same account`
-    : `Refused: ${credits(amount)} with ${accountName(counterparty)}, ${verdict}`;
+export function Heading({ session, line }: { session: Session; line: Line }) {
+  const { flow, verdict, amount, number } = line;
+  const who = <Who session={session} account={line.counterparty} />;
+  if (flow === "issued") return <>Issued by the co-ops</>;
+  if (flow !== "unmoved")
+    return (
+      <>
+        {flow === "paid" ? "To" : "From"} {who}
+      </>
+    );
+  if (verdict === "done") return <>{credits(amount)} to this same account</>;
+  if (verdict === "payer short")
+    return (
+      <>
+        Bounced: {credits(amount)} {number === undefined ? "to" : "from"} {who}
+      </>
+    );
+  return (
+    <>
+      Refused: {credits(amount)} with {who}, {verdict}
+    </>
+  );
 }
 
 function Payment({ session, line }: { session: Session; line: Line }) {
@@ -137,7 +180,7 @@ function Payment({ session, line }: { session: Session; line: Line }) {
   return (
     <li>
       <span class="grow">
-        {heading(line)}
+        <Heading session={session} line={line} />
         {line.reference && (
           <small>
             <bdi>{line.reference}</bdi>

@@ -1,17 +1,18 @@
 import { useSignal } from "@preact/signals";
-import { accountName, attestName, type Link, parseAccountName, parseKeyCode } from "../../src/index.ts";
-import { Card, Field, Focused, Form } from "../parts.tsx";
+import { accountName, attestName, type Link, parseAccountName, parseKeyCode, type Setback } from "../../src/index.ts";
+import { ConfirmedForm } from "../confirmation.tsx";
+import { Card, Delay, Field, type Fields, Focused, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { Code } from "./codes.tsx";
-
-type Fields = (name: string) => string;
 
 export function Steward({ session }: { session: Session }) {
   const { member, contacts } = session;
   const made = useSignal<{ link: Link; advice: string; forget?: () => Promise<void> } | undefined>(undefined);
-  const invite = async (field: Fields) => {
-    const name = field("name");
-    const { link, forget } = await session.invitations.make(name);
+  const setback = useSignal<Setback | undefined>(undefined);
+  const invite = async (name: string) => {
+    const { link, forget } = await session.invitations
+      .make(name, (last) => (setback.value = last))
+      .finally(() => (setback.value = undefined));
     made.value = {
       link,
       forget,
@@ -24,34 +25,57 @@ export function Steward({ session }: { session: Session }) {
     if (!(await contacts.verifiedName(account, card))) throw new RangeError("That is not an account of your co-op.");
     made.value = { link: contacts.request(account, card), advice: `${card.name} opens this link, and keeps the name.` };
   };
-  const enrol = (field: Fields) => session.outbox.send({ kind: "enrol", newKey: parseKeyCode(field("code")) });
+  const reviewInvitation = (field: Fields) => ({
+    title: `Open an account for ${field("name")}?`,
+    says: [
+      "It is opened at once, and cannot be closed. If you have an unfinished link for this name, you get that one again.",
+      <Delay key="delay" setback={setback} />,
+    ],
+    button: "Open it",
+    act: () => invite(field("name")),
+  });
+  const reviewCode = (field: Fields) => {
+    const newKey = parseKeyCode(field("code"));
+    return {
+      title: "Open an account for this code?",
+      says: ["It is opened at once, and cannot be closed."],
+      button: "Open it",
+      act: () => session.outbox.send({ kind: "enrol", newKey }),
+    };
+  };
+  const close = () => {
+    made.value = undefined;
+  };
+  const reviewDone = () => ({
+    title: "Have you given them the link?",
+    says: ["It cannot be shown again, and without it nobody can open that account."],
+    button: "They have it",
+    act: () => made.value?.forget?.().then(close),
+  });
   return (
     <Card title="As a steward">
       {made.value ? (
         <Focused>
           <p>{made.value.advice}</p>
           <Code link={made.value.link} label="Their link" />
-          <Form
-            button="Done"
-            quiet
-            onSubmit={async () => {
-              await made.value?.forget?.();
-              made.value = undefined;
-            }}
-          />
+          {made.value.forget ? (
+            <ConfirmedForm button="Done" quiet review={reviewDone} />
+          ) : (
+            <Form button="Done" quiet onSubmit={close} />
+          )}
         </Focused>
       ) : (
         <>
-          <Form button="Make their link" onSubmit={invite}>
+          <ConfirmedForm button="Make their link" review={reviewInvitation}>
             <Field
               label="A new member's name"
               name="name"
               hint="You vouch for it to those who pay them. It is not put on the ledger."
             />
-          </Form>
-          <Form button="Enrol" quiet onSubmit={enrol}>
+          </ConfirmedForm>
+          <ConfirmedForm button="Enrol" quiet review={reviewCode}>
             <Field label="Their code" name="code" hint="Instead, for somebody who has made a key already." />
-          </Form>
+          </ConfirmedForm>
           <details>
             <summary>Vouch for a member's name</summary>
             <Form button="Vouch for it" quiet onSubmit={attest}>

@@ -51,11 +51,11 @@ final class UpCommand implements Task {
             paramLabel = "N",
             description =
                     "Set the nodes' clocks ahead, to try a recovery's delay or next month's rent. The ledger's time never goes back.")
-    private int daysAhead;
+    private double daysAhead;
 
     @Override
     public void perform() throws IOException, InterruptedException {
-        var demo = new DemoNetwork(home.wallet(), Duration.ofDays(daysAhead));
+        var demo = new DemoNetwork(home.wallet(), Duration.ofMillis(Math.round(daysAhead * Duration.ofDays(1).toMillis())));
         Optional<Genesis> existing = demo.genesis();
         List<NodeFolder> folders = existing.isPresent() ? resume(demo, existing.get()) : found(demo);
         try (var processes = new NodeProcesses(folders)) {

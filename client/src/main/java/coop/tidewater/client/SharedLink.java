@@ -42,8 +42,9 @@ public sealed interface SharedLink {
     private static SharedLink decode(Decoder in) {
         return switch (in.octet()) {
             case 1 -> Invitation.decode(in);
-            case 2 -> PaymentRequest.decode(in);
+            case 2 -> PaymentRequest.decode(in, false);
             case 3 -> new Device(in.varint(), NewKey.decode(in));
+            case 4 -> PaymentRequest.decode(in, true);
             default -> throw new MalformedException("a link is of an unknown kind");
         };
     }
@@ -117,8 +118,11 @@ public sealed interface SharedLink {
         }
     }
 
-    /** @param amount 0 if the payer chooses. Such a link is also how a name is handed on */
-    record PaymentRequest(int networkTag, long account, Optional<NameCard> card, long amount, String reference)
+    /**
+     * @param amount 0 if the payer chooses. Such a link is also how a name is handed on
+     * @param madeSecond tells the request from another for the same thing. 0 if the link does not say
+     */
+    record PaymentRequest(int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond)
             implements SharedLink {
         public PaymentRequest {
             MalformedException.require(
@@ -133,22 +137,33 @@ public sealed interface SharedLink {
             return ByteBuffer.wrap(network.bytes()).getInt();
         }
 
-        private static PaymentRequest decode(Decoder in) {
+        /** The ledger pays a request for an amount once. One that leaves the amount open may be paid any number of times. */
+        public Operation payment(long credits) {
+            return amount == 0
+                    ? new Operation.Transfer(account, credits, reference)
+                    : new Operation.PayRequest(account, credits, reference, madeSecond);
+        }
+
+        private static PaymentRequest decode(Decoder in, boolean isDated) {
             return new PaymentRequest(
                     ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt(),
                     in.varint(),
                     in.flag() ? Optional.of(NameCard.decode(in)) : Optional.empty(),
                     in.varint(),
-                    in.text(Operation.Transfer.MAX_REFERENCE_BYTES));
+                    in.text(Operation.Transfer.MAX_REFERENCE_BYTES),
+ isDated ? in.varint() : 0);
         }
 
         @Override
         public void encode(Encoder out) {
-            out.octet(2)
+            out.octet(madeSecond > 0 ? 4 : 2)
                     .raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
             out.varint(account).flag(card.isPresent());
             card.ifPresent(found -> found.encode(out));
             out.varint(amount).text(reference);
+            if (madeSecond > 0) {
+                out.varint(madeSecond);
+            }
         }
     }
 

@@ -1,0 +1,142 @@
+/** A payment that has a name is paid once, from any device. Any other repeat gets a warning. */
+import { expect } from "@playwright/test";
+import { test } from "./town.ts";
+
+test("a request that is paid says so on a second device, and is not paid again from a review that was left open", {
+  tag: "@firefox",
+}, async ({ town }) => {
+  const [ann, baker] = [await town.enrol(), await (await town.enrol()).phone()];
+  await baker.submit({ "How much": "12", "What for": "Invoice 7" }, "Make a request");
+  const request = await baker.link("Your request's link");
+  const [second, first] = [await (await ann.addsDevice()).phone(), await ann.phone()];
+  await second.paste(request);
+  await expect(second.page.getByRole("button", { name: "Pay now" })).toBeVisible();
+  await first.paste(request);
+  await first.press("Pay now");
+  await first.saved();
+  await town.network.settle();
+
+  await second.press("Pay now");
+  await expect(second.log).toContainText(/Refused.*paid already/);
+  await second.press("Close");
+  await second.paste(request);
+  await expect(second.card("Pay")).toContainText("Already paid");
+  await second.press("Pay it a second time");
+  await second.press("Pay once more");
+  await expect(second.balance).toHaveText("976 credits");
+});
+
+test("an equal payment from another device gets a warning, however its reference is spelt", async ({ town }) => {
+  const [ann, ben] = [await town.enrol(), await town.enrol()];
+  await ann.does({ kind: "transfer", recipient: ben.account, amount: 5n, reference: "Two loaves" });
+  const phone = await (await ann.addsDevice()).phone();
+  await phone.submit({ "To account": ben.number, Credits: "5", Reference: "two  LOAVES" }, "Review");
+  await expect(phone.card("Pay").first()).toContainText("You have paid the very same already");
+});
+
+test("a run is paid once, however its name is capitalised, and officers see whom it pays", { tag: "@firefox" }, async ({
+  town,
+}) => {
+  const [treasury, worker, ...officers] = [
+    await town.enrol(),
+    await town.enrol(),
+    await town.enrol(),
+    await town.enrol(),
+  ];
+  await treasury.names(officers, 0n);
+  const rows = `account,credits\n${worker.number},70\n`;
+  const [first, second, sender] = [await officers[0].phone(), await officers[1].phone(), await treasury.phone()];
+  for (const [officer, name] of [
+    [first, "Wages, January"],
+    [second, "WAGES,January"],
+  ] as const) {
+    await officer.open("Keys");
+    await officer.submit({ "Of which account": treasury.number }, "Show it");
+    await officer.unfold("Approve a pay run");
+    await officer.submitRun(name, rows, "Approve the run");
+    await expect.soft(officer.dialog).toContainText(new RegExp(`holds 1,000 credits.*${worker.number}\\s*70`));
+    await officer.confirm();
+    await (officer === first ? officer.counted() : officer.saved());
+  }
+  await town.network.settle();
+  await sender.submitRun("Wages, January", rows, "Send the run");
+  await sender.confirm();
+  await expect(sender.balance).toHaveText("930 credits");
+  await town.network.settle();
+
+  await first.submitRun("wages, january", rows, "Approve the run");
+  await expect(first.card(/Treasury/)).toContainText("The run “Wages, January” has paid 1 of 1 row");
+  await sender.submitRun("wages, january", rows, "Send the run");
+  await expect(sender.page.getByRole("alert")).toContainText("Nothing new was paid");
+
+  await sender.page.getByLabel("Its rows").setInputFiles("test/sheets/wages-after-a-cover.xlsx");
+  await expect(sender.page.getByText(/The file has [2-9] rows/)).toBeVisible();
+});
+
+test("a rent is not set up again under another spelling", async ({ town }) => {
+  const [tenant, landlord] = [await town.enrol(), await town.enrol()];
+  await tenant.rentsFrom(landlord, "Rent", 300n);
+  const phone = await tenant.phone();
+  await phone.unfold("Set up a monthly payment");
+  await phone.submit({ "What it is": "rent", "Who collects it": landlord.number, "Each month": "300" }, "Review it");
+  await expect(phone.card("Monthly payments")).toContainText("There is a payment called “Rent” already");
+});
+
+test("a rent that was paid by hand is not collected as well, and both sides are warned of a payment that only looks like it", async ({
+  town,
+}) => {
+  const [ann, ben, landlord] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  for (const tenant of [ann, ben]) await tenant.rentsFrom(landlord, "Rent", 300n);
+  const [anns, bens, landlords] = [await ann.phone(), await ben.phone(), await landlord.phone()];
+  await anns.submit({ "To account": landlord.number, Credits: "300", Reference: "rent" }, "Review");
+  await anns.press("Pay now");
+  await anns.saved();
+  await town.network.settle();
+  await landlords.unfold("Collect a monthly payment");
+  await landlords.submit({ "From account": ann.number }, "Collect");
+  await expect(landlords.page.getByRole("main")).toContainText("Nothing is due");
+  await anns.submit({ "To account": landlord.number, Credits: "300", Reference: "RENT" }, "Review");
+  await expect(anns.page.getByRole("alert")).toContainText("is paid already");
+
+  await bens.submit({ "To account": landlord.number, Credits: "300", Reference: "Flat 2" }, "Review");
+  await expect(bens.dialog).toContainText("can still collect “Rent”");
+  await bens.look("like-the-rent");
+  await bens.confirm();
+  await bens.saved();
+  await town.network.settle();
+  await landlords.submit({ "From account": ben.number }, "Collect");
+  await expect(landlords.dialog).toContainText(/paid you 300 credits on .* takes it a second time/);
+  await landlords.look("collect");
+});
+
+test("a tenant sees that the rent bounced, and the landlord sees who has not paid, on any device", {
+  tag: "@firefox",
+}, async ({ town }) => {
+  const [ann, ben, cy, landlord] = [await town.enrol(), await town.enrol(100n), await town.enrol(), await town.enrol()];
+  for (const tenant of [ann, ben, cy]) await tenant.rentsFrom(landlord, "Rent", 300n);
+  const first = await landlord.phone();
+  await first.collect(`${ann.number}, ${ben.number}, ${cy.number}`);
+  await expect(first.log).toContainText(/Refused.*the payer has too few credits/);
+  await expect(first.balance).toHaveText("1,600 credits");
+  await town.network.settle();
+  await cy.votes({ kind: "cancel", name: "Rent" });
+
+  const second = await (await landlord.addsDevice()).phone();
+  await expect(second.page.getByRole("list", { name: "Who pays you" }).getByRole("listitem")).toHaveText([
+    new RegExp(`${ben.number}.*Not paid for`),
+    new RegExp(`${cy.number}.*no longer have a monthly payment`),
+    new RegExp(`${ann.number}.*Paid for`),
+  ]);
+  await second.look("landlord");
+
+  const bens = await ben.phone();
+  const notice = bens.page.getByText("“Rent” bounced on");
+  await expect(notice).toBeVisible();
+  await expect(bens.statement.first()).toContainText(`Bounced: 300 credits to ${landlord.number}`);
+  await bens.look("bounced");
+  await ann.does({ kind: "transfer", recipient: ben.account, amount: 200n });
+  await bens.press("Pay this month's");
+  await bens.confirm();
+  await expect(bens.mandates).toContainText("Paid for");
+  await expect(notice).toBeHidden();
+});

@@ -1,0 +1,129 @@
+/** One network for all of a worker's tests that stop no node. Each test enrols members of its own. */
+import { writeFileSync } from "node:fs";
+import { type Browser, type BrowserContextOptions, test as base, expect } from "@playwright/test";
+import {
+  accessOf,
+  accountName,
+  formatKeyFile,
+  Member,
+  type Motion,
+  type Operation,
+  provePossession,
+  queries,
+  SigningKey,
+  toHex,
+} from "../src/index.ts";
+import { Network } from "./network.ts";
+import { Person, PHONE } from "./person.ts";
+
+export const test = base.extend<{ town: Town }, { sharedNetwork: Network }>({
+  sharedNetwork: [
+    // biome-ignore lint/correctness/noEmptyPattern: Playwright reads a fixture's needs from this pattern.
+    async ({}, use) => {
+      const network = new Network();
+      try {
+        await network.start(4);
+        await network.decide({ kind: "issue", recipient: network.member("steward").account, amount: 1_000_000n });
+        await use(network);
+      } finally {
+        await network.stop();
+      }
+    },
+    { scope: "worker", timeout: 300_000 },
+  ],
+  town: async ({ sharedNetwork, browser }, use) => {
+    await use(new Town(sharedNetwork, browser));
+    for (const context of browser.contexts()) await context.close();
+  },
+});
+
+export class Town {
+  readonly steward: Member;
+
+  constructor(
+    readonly network: Network,
+    readonly browser: Browser,
+  ) {
+    this.steward = network.member("steward");
+  }
+
+  async enrol(credits = 1_000n): Promise<Resident> {
+    const key = SigningKey.generate();
+    const account = await done(this.steward, { kind: "enrol", newKey: await provePossession(key) });
+    if (credits > 0n) await done(this.steward, { kind: "transfer", recipient: account, amount: credits });
+    return new Resident(this, account, key);
+  }
+}
+
+/** Gives the number of what it created, if anything. */
+async function done(member: Member, operation: Operation): Promise<bigint> {
+  const { verdict, created } = (await member.act(operation)).receipt.inclusion.outcome;
+  expect(verdict).toBe("done");
+  return created as bigint;
+}
+
+/** One key of a member. What a test only needs, and is not about, is done through the library. */
+export class Resident extends Member {
+  readonly number = accountName(this.account);
+
+  constructor(
+    private readonly town: Town,
+    account: bigint,
+    key: SigningKey,
+  ) {
+    super(town.steward.client, account, key);
+    writeFileSync(town.network.keyFile(toHex(key.publicKey)), formatKeyFile({ key, account }));
+  }
+
+  async phone(options: BrowserContextOptions = {}): Promise<Person> {
+    const { browser, network } = this.town;
+    await network.reach(this.client.position);
+    return Person.arrive(browser, network, { key: toHex(this.key.publicKey), ...PHONE, ...options });
+  }
+
+  /** Ends once every node has it, since a page may ask any. */
+  async does(operation: Operation): Promise<bigint> {
+    const created = await done(this, operation);
+    await this.town.network.reach(this.client.position);
+    return created;
+  }
+
+  async votes(motion: Motion, { account }: Resident = this): Promise<void> {
+    await this.does({ kind: "vote", account, motion });
+  }
+
+  async addsDevice(): Promise<Resident> {
+    const key = SigningKey.generate();
+    await this.does({ kind: "addKey", newKey: await provePossession(key, this.account) });
+    return new Resident(this.town, this.account, key);
+  }
+
+  async changesPhones(): Promise<Resident> {
+    const next = await this.addsDevice();
+    await this.votes({ kind: "revoke", key: this.key.publicKey });
+    return next;
+  }
+
+  /** Two of them decide. With no delay they are officers. */
+  names(named: Resident[], delaySeconds: bigint): Promise<void> {
+    const trustees = named.map(({ account, key }) => ({ account, key: key.publicKey }));
+    return this.votes({
+      kind: "appoint",
+      board: { areOfficers: delaySeconds === 0n, trustees, quorum: 2n, delaySeconds },
+    });
+  }
+
+  rentsFrom({ account: recipient }: Resident, name: string, amount: bigint, nextMonth = thisMonth()): Promise<void> {
+    return this.votes({
+      kind: "grant",
+      mandate: { kind: "monthly", key: this.key.publicKey, name, recipient, amount, nextMonth },
+    });
+  }
+
+  async state() {
+    const { value, time } = await this.client.read(queries.account(this.account));
+    return value && { balance: value.balance, ...accessOf(value, time) };
+  }
+}
+
+const thisMonth = () => BigInt(12 * (new Date().getFullYear() - 1970) + new Date().getMonth());

@@ -1,0 +1,79 @@
+/** How a monthly payment stands, for its payer and its recipient alike. The month is that of the device's calendar. */
+import {
+  type Account,
+  accessOf,
+  hasPaidMonth,
+  isSameName,
+  type Line,
+  localMonthOf,
+  type Monthly,
+  startOfMonth,
+} from "../src/index.ts";
+import { monthWords } from "./words.ts";
+
+export interface Rent {
+  readonly payer: bigint;
+  readonly mandate: Monthly;
+  readonly month: bigint;
+  readonly isDue: boolean;
+  /** One that has yet to begin is neither due nor paid. */
+  readonly isPaid: boolean;
+}
+
+export function rentsOf(payer: bigint, record: Account | undefined, time: bigint): Rent[] {
+  if (!record) return [];
+  const month = localMonthOf(time);
+  return accessOf(record, time)
+    .mandates.filter((mandate) => mandate.kind === "monthly")
+    .map((mandate) => ({
+      payer,
+      mandate,
+      month,
+      isDue: mandate.nextMonth <= month,
+      isPaid: hasPaidMonth(record, mandate, month),
+    }));
+}
+
+export const collectionOf = ({ payer, month, mandate: { name, recipient, amount } }: Rent) =>
+  ({ kind: "collect", payer, name, recipient, amount, month }) as const;
+
+export function rentWords({ mandate, month, isDue, isPaid }: Rent): string {
+  if (!isDue)
+    return isPaid ? `Paid for ${monthWords(month)}.` : `Nothing is due before ${monthWords(mandate.nextMonth)}.`;
+  const missed = [...new Set([mandate.nextMonth, month - 1n])].map(monthWords).join(" to ");
+  const arrears =
+    mandate.nextMonth < month ? ` It was not collected for ${missed}, which can only be paid by hand.` : "";
+  return `Not paid for ${monthWords(month)}.${arrears}`;
+}
+
+/** A payment of this month between the two that looks like the rent, but that the ledger has not counted as it. */
+export function lookalikeOf(
+  { mandate, month, payer }: Rent,
+  all: readonly Rent[],
+  lines: readonly Line[],
+  side: "paid" | "received",
+) {
+  const isOtherRent = ({ reference }: Line) =>
+    all.some(
+      (other) => other.payer === payer && other.mandate !== mandate && isSameName(other.mandate.name, reference),
+    );
+  return lines.find(
+    (line) =>
+      line.flow === side &&
+      line.counterparty === (side === "paid" ? mandate.recipient : payer) &&
+      line.time >= startOfMonth(month) &&
+      (line.amount === mandate.amount || isSameName(line.reference, mandate.name)) &&
+      !isOtherRent(line),
+  );
+}
+
+/** The payer's line of a collection that failed, unless they have paid since. The lines are the newest first. */
+export function bounceOf({ mandate }: Rent, lines: readonly Line[]): Line | undefined {
+  const last = lines.find(
+    ({ flow, verdict, number, counterparty, reference }) =>
+      (flow === "paid" || (verdict === "payer short" && number === undefined)) &&
+      counterparty === mandate.recipient &&
+      isSameName(reference, mandate.name),
+  );
+  return last?.flow === "unmoved" ? last : undefined;
+}

@@ -1,0 +1,47 @@
+/** The confirmation of a change of keys, trustees or mandates. It counts the votes as the ledger will. */
+import type { ComponentChildren } from "preact";
+import { type AccessChange, accountName, forecast, type Motion } from "../../src/index.ts";
+import { motionOf, surprisesOf, timingOf, whyRefused } from "../access-words.ts";
+import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
+import type { Session } from "../session.ts";
+import { motionWords, operationWords, sentence } from "../words.ts";
+
+/** It throws if the ledger would refuse the change. */
+export async function reviewChange(
+  session: Session,
+  change: AccessChange,
+  button: string,
+  introduction: readonly ComponentChildren[] = [],
+): Promise<Question> {
+  const { client, once } = session.connection;
+  const isVote = change.kind === "vote" || change.kind === "recover";
+  const [account, motion] = isVote ? [change.account, motionOf(change)] : [session.account, undefined];
+  const [{ access }, expected] = await Promise.all([
+    session.read(account),
+    forecast(client, session.account, session.key.publicKey, change, once),
+  ]);
+  if (expected.when === "refused") throw new RangeError(whyRefused(expected.verdict, change, access));
+  const what = motion ? motionWords(motion, access) : operationWords(change);
+  return {
+    title: sentence(account === session.account ? what : `for ${accountName(account)}: ${what}`).replace(/\.$/, "?"),
+    says: [
+      ...introduction,
+      ...surprisesOf(expected, motion, access).map((words) => <Warning key={words}>{words}</Warning>),
+      ...timingOf(expected, access),
+    ],
+    button,
+    act: () => session.outbox.send(change),
+  };
+}
+
+interface VoteProps {
+  readonly session: Session;
+  readonly account: bigint;
+  readonly motion: Motion;
+  readonly button: string;
+}
+
+export function VoteButton({ session, account, motion, button }: VoteProps) {
+  const review = () => reviewChange(session, { kind: "vote", account, motion }, `Yes, ${button.toLowerCase()}`);
+  return <ConfirmedForm button={button} quiet review={review} />;
+}

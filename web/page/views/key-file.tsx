@@ -1,0 +1,75 @@
+/** Keys as files. A browser may delete what a site has stored, so no account is left with its only key in one. */
+import { useSignal } from "@preact/signals";
+import { accountName, formatKeyFile, hasKey, type KeyFile, provePossession, SigningKey } from "../../src/index.ts";
+import { Confirmation, ConfirmedForm, type Question } from "../confirmation.tsx";
+import { download, Form } from "../parts.tsx";
+import type { Session } from "../session.ts";
+import { keyWords } from "../words.ts";
+import { reviewChange } from "./change.tsx";
+
+export const BROWSERS_FORGET = "A browser may delete its key, as Safari does after a week without a visit.";
+
+const saved = new WeakSet<SigningKey>();
+
+/** The same question, which can be confirmed only once the file has been saved. */
+export function withKeyFile(file: KeyFile, question: Question): Question {
+  const name = [
+    "commons",
+    ...(file.account === undefined ? [] : [accountName(file.account)]),
+    keyWords(file.key.publicKey),
+  ];
+  const save = () => {
+    download(`${name.join("_")}.key`, formatKeyFile(file));
+    saved.add(file.key);
+  };
+  return {
+    ...question,
+    says: [
+      ...question.says,
+      "The key file opens your account on any device. Keep it safe: whoever has it can spend your credits.",
+      <Form key="save" button="Save the key file" quiet onSubmit={save} />,
+    ],
+    act() {
+      if (!saved.has(file.key)) throw new Error("Save the key file first.");
+      return question.act();
+    },
+  };
+}
+
+export function MakeSpareKey({ session, quiet }: { session: Session; quiet?: boolean }) {
+  const review = async () => {
+    const key = SigningKey.generate();
+    const change = { kind: "addKey", newKey: await provePossession(key, session.account) } as const;
+    const question = await reviewChange(session, change, "Make it", [
+      "It is one more key to your account. You get its file once the ledger has taken it.",
+    ]);
+    return { ...question, title: "Make a spare key?", act: () => session.spares.keep(key).then(question.act) };
+  };
+  return <ConfirmedForm button="Download a spare key" quiet={quiet} review={review} />;
+}
+
+export function UnsavedSpareKey({ session: { spares, access, account } }: { session: Session }) {
+  const isPutOff = useSignal(false);
+  const key = spares.unsaved.value.find(({ publicKey }) => access && hasKey(access, publicKey));
+  if (!key) return null;
+  if (isPutOff.value) {
+    return (
+      <div class="notice bad row">
+        <span class="grow">Your spare key is not saved yet.</span>
+        <Form button="Save it now" onSubmit={() => (isPutOff.value = false)} />
+      </div>
+    );
+  }
+  const question = {
+    title: "Your spare key is ready",
+    says: [],
+    button: "I have saved it",
+    act: () => spares.forget(key),
+  };
+  return (
+    <Confirmation
+      question={withKeyFile({ key, account }, question)}
+      onClose={(isSaved) => (isPutOff.value = !isSaved)}
+    />
+  );
+}

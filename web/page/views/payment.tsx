@@ -1,0 +1,139 @@
+/** The review of one payment, however it began. It looks for every way in which the member may be paying twice. */
+import {
+  accountName,
+  isLocked,
+  isSameName,
+  type Line,
+  type Operation,
+  type Paid,
+  paidRequest,
+} from "../../src/index.ts";
+import { LOCKED } from "../access-words.ts";
+import { type Question, Warning } from "../confirmation.tsx";
+import { collectionOf, lookalikeOf, type Rent, rentsOf } from "../rents.ts";
+import type { Governed, Session } from "../session.ts";
+import { credits, monthWords, when } from "../words.ts";
+import { type Payee, PayeeName } from "./payee.tsx";
+
+/** So far back the statement is searched for an equal payment from any device. This device remembers its own for good. */
+const SEARCHED_MILLIS = 35n * 86_400_000n;
+const SEARCHED_LINES = 1_000n;
+
+export interface Terms {
+  readonly amount: bigint;
+  readonly reference: string;
+  /** When the request was made, if this pays one. */
+  readonly made?: bigint;
+}
+
+interface Plan {
+  readonly operation: Operation;
+  readonly note?: string;
+  readonly warnings: readonly (string | false | undefined)[];
+  readonly isRepeat?: boolean;
+  readonly after?: Paid;
+}
+
+export async function reviewPayment(session: Session, payee: Payee, terms: Terms): Promise<Question> {
+  const { amount, reference } = terms;
+  if (payee.account === session.account) throw new RangeError("That is your own account.");
+  const own = await session.read(session.account);
+  const lines = await session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES).catch(() => undefined);
+  const rents = rentsOf(own.account, own.record, own.time).filter(({ mandate }) => mandate.recipient === payee.account);
+  const rent = rents.find(
+    ({ mandate, isDue, isPaid }) =>
+      (isDue || isPaid) && mandate.amount === amount && isSameName(mandate.name, reference),
+  );
+  const plan = rent
+    ? planRent(rent, rents, lines ?? [])
+    : await planTransfer(own, payee.account, terms, rents, lines ?? []);
+  if (amount > own.record.balance) throw new RangeError(`You have only ${credits(own.record.balance)}.`);
+  const warnings = [
+    ...plan.warnings,
+    !lines && "No node gave your statement, so the page cannot tell whether another device has paid this.",
+    isLocked(own.access) && LOCKED,
+  ];
+  return {
+    title: "Pay?",
+    says: [
+      <p key="amount" class="amount">
+        {credits(amount)}
+      </p>,
+      <PayeeName key="payee" payee={payee} />,
+      reference && (
+        <p key="reference">
+          For <bdi>“{reference}”</bdi>.
+        </p>
+      ),
+      plan.note,
+      ...warnings.map((words) => words && <Warning key={words}>{words}</Warning>),
+      "It is paid at once. A payment is public, and cannot be taken back.",
+    ],
+    button: plan.isRepeat ? "Pay once more" : "Pay now",
+    async act() {
+      await session.outbox.send(plan.operation, plan.after);
+      if (payee.card) session.contacts.keep(payee.account, payee.card);
+    },
+  };
+}
+
+function planRent(rent: Rent, all: readonly Rent[], lines: readonly Line[]): Plan {
+  const { name, held } = rent.mandate;
+  const what = `“${name}” for ${monthWords(rent.month)}`;
+  if (!rent.isDue) throw new RangeError(`${what} is paid already. A further payment needs another reference.`);
+  if (held) throw new RangeError(`Confirm or stop “${name}” first, under Monthly payments.`);
+  const line = lookalikeOf(rent, all, lines, "paid");
+  return {
+    operation: collectionOf(rent),
+    note: `This is ${what}, which then cannot be collected as well.`,
+    warnings: [
+      line &&
+        `You paid them ${credits(line.amount)} on ${when(line.time)}. If that was ${what}, this pays it a second time.`,
+    ],
+    isRepeat: line !== undefined,
+  };
+}
+
+async function planTransfer(
+  { session, record }: Governed,
+  recipient: bigint,
+  { amount, reference, made }: Terms,
+  rents: readonly Rent[],
+  lines: readonly Line[],
+): Promise<Plan> {
+  const transfer = { kind: "transfer", recipient, amount, reference } as const;
+  const after = await session.outbox.lastPaid(transfer);
+  const earlier =
+    lines.find(
+      (line) =>
+        line.flow === "paid" &&
+        line.counterparty === recipient &&
+        line.amount === amount &&
+        isSameName(line.reference, reference),
+    ) ?? after;
+  const request = made === undefined ? undefined : ({ ...transfer, kind: "payRequest", made } as const);
+  // The ledger would refuse either as a request, so if the member goes on it is a plain transfer.
+  const isNamePaid = request && paidRequest(record, request) !== undefined;
+  const isForgotten = request && request.made < (record.requests?.completeFrom ?? 0n);
+  const lookalikes = rents.filter(({ mandate }) => mandate.amount === amount || isSameName(mandate.name, reference));
+  return {
+    operation: request && !isNamePaid && !isForgotten ? request : transfer,
+    warnings: [
+      earlier &&
+        `You have paid the very same already: on ${when(earlier.time)}, at position ${earlier.position}. Go on only if you mean to pay a second time.`,
+      !earlier &&
+        isNamePaid &&
+        "You have paid a request for the very same before. Go on only if you mean to pay a second time.",
+      !earlier &&
+        isForgotten &&
+        "This request is so old that the ledger cannot tell whether you have paid it. Look at your statement first.",
+      ...lookalikes.map(({ mandate: { name }, month, isDue, isPaid }) =>
+        isDue
+          ? `${accountName(recipient)} can still collect “${name}” for ${monthWords(month)} as well. If this is meant as that, cancel, and press “Pay this month's” instead.`
+          : isPaid && `“${name}” for ${monthWords(month)} is paid already. This is a further payment.`,
+      ),
+    ],
+    isRepeat: earlier !== undefined || isNamePaid,
+    after,
+  };
+}

@@ -1,0 +1,171 @@
+/** A treasury's pay runs: officers approve one, and any of its devices sends it. */
+import { useSignal } from "@preact/signals";
+import {
+  accountName,
+  equal,
+  isLocked,
+  NoAnswer,
+  type PaymentRun,
+  payRun,
+  progressOf,
+  queries,
+  type Row,
+  RunRefused,
+  unpaidRows,
+} from "../../src/index.ts";
+import { LOCKED } from "../access-words.ts";
+import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
+import { Field, type Fields, FileField } from "../parts.tsx";
+import type { Governed, Session } from "../session.ts";
+import { rowsOf, runOf, totalOf } from "../sheet.ts";
+import { complaint, counted, credits, figure, progressWords, setbackWords } from "../words.ts";
+import { reviewChange } from "./change.tsx";
+import { Who } from "./payee.tsx";
+
+const MAX_SHOWN_ROWS = 500;
+
+/** It shows what the page makes of the file before anything is signed. */
+function RunFields() {
+  const summary = useSignal("");
+  const sumUp = async ({ files, form }: HTMLInputElement) => {
+    summary.value = "";
+    form?.addEventListener("reset", () => (summary.value = ""), { once: true });
+    const rows = files?.[0] && (await rowsOf(files[0]).catch(() => undefined));
+    if (rows) summary.value = `The file has ${counted(rows.length, "row")}, of ${credits(totalOf(rows))} in all.`;
+  };
+  return (
+    <>
+      <Field label="The run's name" name="name" hint="Such as Wages, May 2027. Each name is paid once." />
+      <div onChange={(event) => sumUp(event.target as HTMLInputElement)}>
+        <FileField label="Its rows" name="rows" hint="A CSV or xlsx file with the columns account and credits." />
+      </div>
+      <p aria-live="polite">{summary.value}</p>
+    </>
+  );
+}
+
+function Payees({ session, rows, balance }: { session: Session; rows: readonly Row[]; balance: bigint }) {
+  const total = totalOf(rows);
+  return (
+    <>
+      <p class="amount">{credits(total)}</p>
+      <p>
+        In {counted(rows.length, "row")}. The treasury holds {credits(balance)}.
+      </p>
+      {total > balance && <Warning>That is too little, so the run cannot be sent yet.</Warning>}
+      <ul class="lines" aria-label="Payees">
+        {rows.slice(0, MAX_SHOWN_ROWS).map((row) => (
+          <li key={row}>
+            <span class="grow">
+              <Who session={session} account={row.recipient} />
+              {row.reference && (
+                <small>
+                  <bdi>{row.reference}</bdi>
+                </small>
+              )}
+            </span>
+            {figure(row.amount)}
+          </li>
+        ))}
+      </ul>
+      {rows.length > MAX_SHOWN_ROWS && <p>The file has {counted(rows.length - MAX_SHOWN_ROWS, "more row")}.</p>}
+    </>
+  );
+}
+
+/** The run is made from the officer's own copy of the rows, so two votes add up only if their files agree. */
+export function ApproveRun({ session, account }: Governed) {
+  const review = async (field: Fields, data: FormData) => {
+    const run = await runOf(field("name"), data.get("rows") as File);
+    const { value: known, accountCount } = await session.connection.read(queries.run(account, run.id.name));
+    const progress = known && progressOf(known);
+    if (progress && (progress.paid === progress.rows || !equal(known.id.root, run.id.root))) {
+      throw new RangeError(
+        `The run “${known.id.name}” has paid ${progressWords(progress)}. A new run needs a new name.`,
+      );
+    }
+    const stray = run.rows.find(({ recipient }) => recipient >= accountCount);
+    if (stray) throw new RangeError(`There is no account ${accountName(stray.recipient)}.`);
+    const { access, record } = await session.read(account);
+    const mandate = {
+      kind: "forRun",
+      key: access.keys[0] as Uint8Array,
+      run: run.id,
+      credits: totalOf(run.rows),
+    } as const;
+    const question = await reviewChange(
+      session,
+      { kind: "vote", account, motion: { kind: "grant", mandate } },
+      "Approve it",
+    );
+    const payees = <Payees key="payees" session={session} rows={run.rows} balance={record.balance} />;
+    return {
+      ...question,
+      title: `Approve “${run.id.name}”?`,
+      says: [...question.says, "The treasury can then send it.", payees],
+    };
+  };
+  return (
+    <details>
+      <summary>Approve a pay run</summary>
+      <ConfirmedForm button="Approve the run" quiet review={review}>
+        <RunFields />
+      </ConfirmedForm>
+    </details>
+  );
+}
+
+/** Any rows may have been paid before it failed. */
+function stopped(error: unknown): never {
+  if (error instanceof RunRefused) throw error;
+  const reason = error instanceof NoAnswer ? setbackWords(error.last) : complaint(error);
+  throw new Error(
+    `The run has stopped, and some or all of it may be paid. Send the same file under the same name: no row is paid twice. ${reason}`,
+  );
+}
+
+const paidBefore = ({ id }: PaymentRun) =>
+  new RangeError(
+    `Nothing new was paid, because all of “${id.name}” was paid before. If you sent this very payment earlier, it is done. Only a further payment needs a new name.`,
+  );
+
+export function SendRun({ session }: { session: Session }) {
+  const { member, connection } = session;
+  const report = useSignal("");
+  const send = async (run: PaymentRun) => {
+    const isNew = await payRun(member, run, { onSetback: connection.once.onSetback }).catch(stopped);
+    await connection.keepPosition();
+    if (!isNew) throw paidBefore(run);
+    report.value = `The ledger proves that “${run.id.name}” is paid: ${counted(run.rows.length, "row")}.`;
+    await session.refresh().catch(() => {});
+  };
+  const review = async (field: Fields, data: FormData): Promise<Question> => {
+    report.value = "";
+    const run = await runOf(field("name"), data.get("rows") as File);
+    const [rows, { access, record }] = await Promise.all([
+      unpaidRows(member, run, connection.once),
+      session.read(session.account),
+    ]);
+    if (rows.length === 0) throw paidBefore(run);
+    if (isLocked(access)) throw new RangeError(LOCKED);
+    return {
+      title: `Pay “${run.id.name}”?`,
+      says: [
+        "It is paid at once, and cannot be taken back.",
+        rows.length < run.rows.length &&
+          `The file's other ${counted(run.rows.length - rows.length, "row")} were paid before.`,
+        <Payees key="payees" session={session} rows={rows} balance={record.balance} />,
+      ],
+      button: "Pay the run",
+      act: () => send(run),
+    };
+  };
+  return (
+    <ConfirmedForm button="Send the run" review={review}>
+      <RunFields />
+      <p class="good" role="status">
+        {report.value}
+      </p>
+    </ConfirmedForm>
+  );
+}

@@ -1,0 +1,132 @@
+/** Who is in a space: the member's own standing, and what moderators can do about others. */
+import { accountName, parseAccountName, queries, type Role, type Space } from "../../src/index.ts";
+import { ConfirmedForm, type Question } from "../confirmation.tsx";
+import { Card, Choice, Field, type Fields, Form } from "../parts.tsx";
+import type { Session } from "../session.ts";
+import { counted } from "../words.ts";
+import { Who } from "./payee.tsx";
+
+interface Props {
+  readonly session: Session;
+  readonly number: bigint;
+  readonly space: Space;
+}
+
+export const reviewBan = ({ outbox }: Session, space: bigint, member: bigint): Question => ({
+  title: `Ban ${accountName(member)} from this space?`,
+  says: ["They are out at once, and cannot come back until a moderator lifts the ban."],
+  button: "Ban them",
+  act: () => outbox.send({ kind: "expel", space, member, bans: true }),
+});
+
+export function Standing({
+  session: { outbox },
+  number,
+  space,
+  role,
+  isBanned,
+}: Props & { role: Role | undefined; isBanned: boolean | undefined }) {
+  const mayJoin = role === "invited" || (!role && space.open && !isBanned);
+  const leave = () => ({
+    title: role === "invited" ? "Decline the invitation?" : "Leave this space?",
+    says: [
+      `It takes effect at once. ${space.open ? "You can join again, as a member." : "To come back you need a new invitation."}`,
+      role === "admin" && space.admins === 1n && "You are its last admin. Only a moderator could take over after you.",
+    ],
+    button: role === "invited" ? "Yes, decline" : "Yes, leave",
+    act: () => outbox.send({ kind: "leave", space: number }),
+  });
+  return (
+    <Card title={`Space ${number}`}>
+      <p>
+        {counted(space.members, "member")}. {space.open ? "Anyone may join." : "Joining is by invitation."}
+      </p>
+      {isBanned && <p class="bad">You are banned from this space.</p>}
+      {role && (
+        <p>
+          Your role:{" "}
+          <span class="tag" data-testid="role">
+            {role}
+          </span>
+        </p>
+      )}
+      <div class="row">
+        {mayJoin && <Form button="Join" onSubmit={() => outbox.send({ kind: "join", space: number })} />}
+        {role && <ConfirmedForm button={role === "invited" ? "Decline" : "Leave"} quiet review={leave} />}
+      </div>
+    </Card>
+  );
+}
+
+export function Roles({ session, number: space, space: { listings }, isAdmin }: Props & { isAdmin: boolean }) {
+  const { outbox, connection } = session;
+  const strike = (member: bigint) => outbox.send({ kind: "expel", space, member, bans: false });
+  // To the ledger, removing somebody and lifting their ban are one operation.
+  const requireUnbanned = async (member: bigint) => {
+    const { value } = await connection.read(queries.space(space));
+    if (value?.listings.some(({ account, isBan }) => account === member && isBan)) {
+      throw new RangeError(`${accountName(member)} is out already, and stays banned. To let them back, press Lift.`);
+    }
+  };
+  const remove = async (field: Fields): Promise<Question> => {
+    const member = parseAccountName(field("member"));
+    await requireUnbanned(member);
+    if (field("bans") === "No") return reviewBan(session, space, member);
+    return {
+      title: `Remove ${accountName(member)} from this space?`,
+      says: ["They are out at once, and lose their role. They are not banned."],
+      button: "Remove them",
+      act: () => requireUnbanned(member).then(() => strike(member)),
+    };
+  };
+  const unlist = (member: bigint, isBan: boolean) => ({
+    title: `${isBan ? "Lift the ban" : "Withdraw the invitation"} of ${accountName(member)}?`,
+    says: ["It takes effect at once."],
+    button: isBan ? "Lift it" : "Withdraw it",
+    act: () => (isBan ? strike(member) : requireUnbanned(member).then(() => strike(member))),
+  });
+  const invite = (field: Fields) => outbox.send({ kind: "invite", space, member: parseAccountName(field("member")) });
+  const setRole = (field: Fields) => {
+    const [member, role] = [parseAccountName(field("member")), field("role") as Role];
+    return {
+      title: `Give ${accountName(member)} the role of ${role}?`,
+      says: ["It takes effect at once.", role === "admin" && "Nobody can remove an admin from the space."],
+      button: "Yes, set it",
+      act: () => outbox.send({ kind: "setRole", space, member, role }),
+    };
+  };
+  return (
+    <Card title="People">
+      <details>
+        <summary>Invitations, bans and roles</summary>
+        <Form button="Invite" quiet onSubmit={invite}>
+          <Field
+            label="Account to invite"
+            name="member"
+            hint="Send them this page's address too. Only your own co-op's members see an invitation by themselves."
+          />
+        </Form>
+        <ConfirmedForm button="Remove" quiet review={remove}>
+          <Field label="Account to remove" name="member" />
+          <Choice label="May they come back" name="bans" options={["Yes", "No"]} />
+        </ConfirmedForm>
+        {isAdmin && (
+          <ConfirmedForm button="Set role" quiet review={setRole}>
+            <Field label="Member's account" name="member" />
+            <Choice label="New role" name="role" options={["member", "moderator", "admin"]} />
+          </ConfirmedForm>
+        )}
+        <ul class="lines" aria-label="Bans and invitations">
+          {listings.map(({ account, isBan }) => (
+            <li key={String(account)}>
+              <span class="grow">
+                <Who session={session} account={account} /> is {isBan ? "banned" : "invited"}
+              </span>
+              <ConfirmedForm button={isBan ? "Lift" : "Withdraw"} quiet review={() => unlist(account, isBan)} />
+            </li>
+          ))}
+        </ul>
+      </details>
+    </Card>
+  );
+}

@@ -1,0 +1,130 @@
+/** The open votes on an account, and the member's part in them. */
+import {
+  accountName,
+  hasKey,
+  isLocked,
+  isSameMotion,
+  type Motion,
+  provePossession,
+  type Vote,
+} from "../../src/index.ts";
+import { LOCKED } from "../access-words.ts";
+import { ConfirmedForm } from "../confirmation.tsx";
+import { Loaded } from "../parts.tsx";
+import type { Governed, Session } from "../session.ts";
+import { keyWords, motionWords, span, when } from "../words.ts";
+import { reviewChange, VoteButton } from "./change.tsx";
+import { Code } from "./codes.tsx";
+import { reviewMonthly } from "./mandates.tsx";
+
+const isRun = (motion: Motion) => motion.kind === "grant" && motion.mandate.kind === "forRun";
+
+export function Votes({ session, account, access }: Governed) {
+  const { keys, board, votes, pending, pause } = access;
+  const voter = session.voterIn(access, account);
+  const trusteeAt = (place: bigint | undefined) => board.trustees[Number(place) - keys.length];
+  const ownKey = trusteeAt(voter)?.key ?? session.key.publicKey;
+  // It may have been a thief's.
+  const hasFallen = (vote: Vote) =>
+    vote.voter === voter && session.access && !hasKey(session.access, vote.laterKey ?? ownKey);
+  const own = votes.filter((vote) => vote.voter === voter && !hasFallen(vote)).map(({ motion }) => motion);
+  // A new key is taken only from its owner's own link, and a run only from its rows: the ledger shows too little of either.
+  // And nobody should vote themselves out by a slip.
+  const mayAgree = (motion: Motion) =>
+    voter !== undefined &&
+    motion.kind !== "keepOnly" &&
+    !isRun(motion) &&
+    ![...own, { kind: "halt" } as const, { kind: "revoke", key: ownKey } as const].some((each) =>
+      isSameMotion(each, motion),
+    );
+  const agree = (motion: Motion) =>
+    motion.kind === "grant" && motion.mandate.kind === "monthly"
+      ? reviewMonthly(session, account, motion.mandate)
+      : reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
+  const nameOf = (place: bigint) => {
+    const key = keys[Number(place)];
+    if (key) return place === voter ? "This device" : `The device ${keyWords(key)}`;
+    return `${accountName(trusteeAt(place)?.account ?? 0n)}${place === voter ? " (you)" : ""}`;
+  };
+  return (
+    <>
+      {isLocked(access) && <p class="notice">{LOCKED}</p>}
+      <ul class="lines wrapping" aria-label="Votes">
+        {votes.map((vote) => (
+          <li key={`${vote.voter} ${motionWords(vote.motion)}`}>
+            <span class="grow">
+              {nameOf(vote.voter)} votes to {motionWords(vote.motion, access)}.
+              {isRun(vote.motion) && vote.voter !== voter && (
+                <small>To agree, read its rows, and approve the same file under the same name.</small>
+              )}
+              {hasFallen(vote) && (
+                <small class="bad">
+                  This no longer counts, since you have removed the device that voted. Vote again.
+                </small>
+              )}
+            </span>
+            {mayAgree(vote.motion) && <ConfirmedForm button="Agree" quiet review={() => agree(vote.motion)} />}
+          </li>
+        ))}
+      </ul>
+      {pending && (
+        <p class="waiting">
+          Unless the votes change, it will {motionWords(pending.motion, access)} at {when(pending.due)}.
+        </p>
+      )}
+      {pause && (
+        <p class="bad">
+          A guardian’s key is in doubt. Once none is, it will {motionWords(pause.motion, access)} within{" "}
+          {span(Number(pause.left))}, even if that is sooner.
+        </p>
+      )}
+      {voter !== undefined && (
+        <div class="row">
+          {!own.some(({ kind }) => kind === "halt") && (
+            <VoteButton
+              session={session}
+              account={account}
+              button={votes.length > own.length && !board.areOfficers ? "Object" : "Lock the account"}
+              motion={{ kind: "halt" }}
+            />
+          )}
+          {votes.some((vote) => vote.voter === voter) && (
+            <VoteButton session={session} account={account} button="Take my vote back" motion={{ kind: "withdraw" }} />
+          )}
+        </div>
+      )}
+    </>
+  );
+}
+
+export function KeepOnlyThisDevice({ session, ...form }: { session: Session; button: string; quiet?: boolean }) {
+  const { account, key } = session;
+  const review = async () =>
+    reviewChange(
+      session,
+      { kind: "recover", account, newKey: await provePossession(key, account) },
+      "Yes, only this one",
+    );
+  return <ConfirmedForm {...form} review={review} />;
+}
+
+/** The way out of a quarrel: this device claims the account, and shows the guardians its link. */
+export function Claim({ session, account, access }: Governed) {
+  const { key } = session;
+  const voter = session.voterIn(access, account);
+  const hasClaimed = access.votes.some(
+    (vote) => vote.voter === voter && isSameMotion(vote.motion, { kind: "keepOnly", key: key.publicKey }),
+  );
+  if (!hasClaimed) return <KeepOnlyThisDevice session={session} button="Keep only this device" />;
+  return (
+    <>
+      <p>
+        If anyone objects, show this to your guardians. This device is{" "}
+        <strong class="whole">{keyWords(key.publicKey)}</strong>.
+      </p>
+      <Loaded load={() => provePossession(key, account)}>
+        {(newKey) => <Code link={{ kind: "device", account, newKey }} label="This device's link" />}
+      </Loaded>
+    </>
+  );
+}

@@ -1,0 +1,192 @@
+/** A member's actions, from signing until their fate is proved. */
+import { Action, actionId, Operation } from "./actions.ts";
+import type { Trying } from "./failover.ts";
+import type { Member } from "./member.ts";
+import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
+import type { Entry } from "./receipts.ts";
+import { ActionClosed, type Setback } from "./setback.ts";
+import { fateOf } from "./statement.ts";
+import { decode, equal, fromHex, toHex } from "./wire.ts";
+
+/** Where one account's outbox is kept. Several tabs or processes may share it. A change is on the disk when it returns. */
+export interface OutboxStore extends Notes {
+  actions(): string[];
+  /** Adds the action if the check passes and nobody has added one since the check began. Otherwise it checks again. */
+  add(id: string, action: string, check: () => Promise<void>): Promise<void>;
+  remove(id: string): Promise<void>;
+}
+
+/**
+ * A receipt's verdict says whether the rules allowed the action. One that has `expired` or was `displaced` never happened and never
+ * will. `already-used`: its number is used, and no node would say by which action.
+ */
+export type Delivery =
+  | { readonly kind: "waiting"; readonly setback?: Setback }
+  | { readonly kind: "receipted"; readonly entry: Entry }
+  | { readonly kind: ActionClosed["how"] | "displaced" };
+
+export interface Errand {
+  readonly id: string;
+  readonly action: Action;
+  readonly fate: Delivery;
+}
+
+/** Nothing was sent: an equal action may yet be applied. */
+export class AlreadyWaiting extends Error {
+  constructor(readonly action: Action) {
+    super("you have asked for the very same already, and it may yet be done. See what comes of that first");
+  }
+}
+
+/** Nothing was sent: an equal transfer was made. To make another, send it `after` that one. */
+export class AlreadyPaid extends Error {
+  constructor(readonly earlier: Paid) {
+    super(`nothing was sent, because the very same has been paid, at position ${earlier.position}`);
+  }
+}
+
+/** Nothing was sent: the action could not be signed. */
+export class NotSent extends Error {
+  constructor(cause: unknown) {
+    super(`nothing was sent: ${(cause as Error).message}`, { cause });
+  }
+}
+
+/** The patience is for reads. An action is sent until its fate is proved, or until the signal stops it. */
+export interface OutboxOptions extends Trying {
+  readonly onChange?: (errands: readonly Errand[]) => void;
+  /** Is awaited before a receipt is shown, so that the client's bookmark can be stored. */
+  readonly beforeReceipt?: () => Promise<void>;
+}
+
+const idOf = (action: Action) => toHex(actionId(action));
+const isDone = ({ fate }: Errand) =>
+  fate.kind === "receipted" && fate.entry.receipt.inclusion.outcome.verdict === "done";
+
+/**
+ * Each action is stored before it is sent, and only those same bytes are ever sent again, so neither a crash nor a failing node can
+ * make anything happen twice. The ledger itself pays a request, a run or a month once. It cannot tell a transfer that is repeated by
+ * mistake from one that is meant, so the outbox asks.
+ */
+export class Outbox {
+  readonly #errands = new Map<string, Errand>();
+  readonly #deliveries = new Map<string, Promise<Errand>>();
+  readonly #receipts: ReceiptBook;
+
+  constructor(
+    private readonly member: Member,
+    private readonly store: OutboxStore,
+    private readonly options: OutboxOptions = {},
+  ) {
+    this.#receipts = new ReceiptBook(store);
+  }
+
+  get errands(): readonly Errand[] {
+    return [...this.#errands.values()];
+  }
+
+  stored(): Action[] {
+    return this.store.actions().map((hex) => decode(Action, fromHex(hex)));
+  }
+
+  /** Sends what an earlier run has left, and gives what became of each. */
+  resume(): Promise<Errand[]> {
+    return Promise.all(this.stored().map((action) => this.#deliver(action)));
+  }
+
+  /** The last equal transfer that went through this outbox. */
+  lastPaid(operation: Operation): Promise<Paid | undefined> {
+    return this.#receipts.lastPaid(operation);
+  }
+
+  /** Sends, and waits for the action's fate. */
+  async act(operation: Operation, after?: Paid): Promise<Errand> {
+    return (await this.send(operation, after)).settled;
+  }
+
+  /**
+   * Returns once the action is on its way.
+   * @param after the equal transfer that the member has been shown, and after which they mean another
+   */
+  async send(operation: Operation, after?: Paid): Promise<{ readonly settled: Promise<Errand> }> {
+    await this.#requireNew(operation, after);
+    for (const action of this.stored()) this.member.reserve(action);
+    const action = await this.member.sign(operation, this.options).catch((error) => {
+      throw new NotSent(error);
+    });
+    // Signing waits for a node, and meanwhile another tab or process may have done the same.
+    await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after));
+    // A refusal stays until it is dismissed. It may have come only now.
+    for (const { id } of this.errands.filter(isDone)) this.#forget(id);
+    return { settled: this.#deliver(action) };
+  }
+
+  /** An action that ended without a receipt stays stored until the member has seen that, and dismissed it. */
+  async dismiss({ id }: Errand): Promise<void> {
+    await this.store.remove(id).catch(() => {});
+    this.#forget(id);
+  }
+
+  async #requireNew(operation: Operation, after: Paid | undefined): Promise<void> {
+    for (const action of this.stored()) {
+      if (!equal(Operation.encode(action.operation), Operation.encode(operation))) continue;
+      const fate = this.#errands.get(idOf(action))?.fate.kind;
+      if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
+      this.#deliver(action);
+      throw new AlreadyWaiting(action);
+    }
+    const earlier = await this.lastPaid(operation);
+    if (earlier && earlier.position !== after?.position) throw new AlreadyPaid(earlier);
+  }
+
+  #deliver(action: Action): Promise<Errand> {
+    const id = idOf(action);
+    const delivery = this.#deliveries.get(id) ?? this.#settle({ id, action });
+    // Nobody need wait for it. If it is stopped, the action stays stored.
+    delivery.catch(() => {});
+    this.#deliveries.set(id, delivery);
+    return delivery;
+  }
+
+  async #settle(errand: Omit<Errand, "fate">): Promise<Errand> {
+    const show = (fate: Delivery) => {
+      this.#errands.set(errand.id, { ...errand, fate });
+      this.options.onChange?.(this.errands);
+      return { ...errand, fate };
+    };
+    show({ kind: "waiting" });
+    const fate = await this.#finalFate(errand.action, (setback) => {
+      this.options.onSetback?.(setback);
+      show({ kind: "waiting", setback });
+    });
+    if (fate.kind !== "receipted") return show(fate);
+    await this.options.beforeReceipt?.();
+    const [filing] = await Promise.allSettled([this.#receipts.file(fate.entry)]);
+    const settled = show(fate);
+    // If it stays, the next run gets the same receipt again.
+    if (filing.status === "fulfilled") await this.store.remove(errand.id).catch(() => {});
+    return settled;
+  }
+
+  /** An action that was stored long ago may have been applied, though no node has its receipt at hand any more. */
+  async #finalFate(action: Action, onSetback: (setback: Setback) => void): Promise<Delivery> {
+    const { client } = this.member;
+    try {
+      const receipt = await client.submit(action, { patienceMillis: Infinity, signal: this.options.signal, onSetback });
+      return { kind: "receipted", entry: { action, receipt } };
+    } catch (error) {
+      if (!(error instanceof ActionClosed)) throw error;
+      if (error.how === "expired") return { kind: "expired" };
+      const fate = await fateOf(client, action, this.options).catch(() => undefined);
+      if (fate?.kind === "applied") return { kind: "receipted", entry: fate.entry };
+      if (fate?.kind === "displaced") return { kind: "displaced" };
+      return { kind: fate?.kind === "lapsed" ? "expired" : "already-used" };
+    }
+  }
+
+  #forget(id: string): void {
+    this.#errands.delete(id);
+    this.#deliveries.delete(id);
+    this.options.onChange?.(this.errands);
+  }
+}
