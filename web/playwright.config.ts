@@ -38,13 +38,14 @@ export default defineConfig({
       name: "firefox",
       testMatch: "*.test.ts",
       grep: /@firefox/,
-      // The ordinary Firefox, driven through WebDriver BiDi.
+      // The ordinary Firefox, through WebDriver BiDi. Playwright 1.66 sends a command that Firefox 153 lacks.
       use: {
         browserName: "firefox",
         channel: "moz-firefox",
         launchOptions: {
           executablePath: process.env.FIREFOX ?? "/usr/bin/firefox-esr",
           firefoxUserPrefs: OFFLINE_FIREFOX,
+          downloadsPath: `test-results/downloads-${process.pid}`,
         },
       },
     },

@@ -1,3 +1,5 @@
+import { readdirSync, renameSync, statSync } from "node:fs";
+import { join } from "node:path";
 import { type Browser, type BrowserContextOptions, expect, type Locator, type Page, test } from "@playwright/test";
 import axe from "axe-core";
 import type { Network } from "./network.ts";
@@ -5,13 +7,29 @@ import type { Network } from "./network.ts";
 export const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
 
 export async function expectUsable(page: Page): Promise<void> {
-  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE.viewport.width);
+  // Firefox's scroll bar takes room.
+  const width = await page.evaluate(
+    () => innerWidth + document.documentElement.scrollWidth - document.documentElement.clientWidth,
+  );
+  expect(width).toBe(PHONE.viewport.width);
   await page.evaluate(axe.source);
   for (const colorScheme of ["dark", "light"] as const) {
     await page.emulateMedia({ colorScheme });
     const { violations } = await page.evaluate<axe.AxeResults>("axe.run()");
     expect(violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html}`)).toEqual([]);
   }
+}
+
+/** Playwright hears nothing of a file that a page has made in Firefox. */
+async function takeDownloadFrom(folder: string): Promise<string> {
+  const find = () =>
+    readdirSync(folder).find(
+      (name) => !name.endsWith(".part") && statSync(join(folder, name), { throwIfNoEntry: false })?.size,
+    );
+  await expect.poll(find).toBeDefined();
+  const name = find() as string;
+  renameSync(join(folder, name), test.info().outputPath(name));
+  return test.info().outputPath(name);
 }
 
 interface Arrival extends BrowserContextOptions {
@@ -148,6 +166,8 @@ export class Person {
   /** Checks that the screen is fit for a phone, and keeps a picture of it among the test's results. The README shows some parts. */
   async look(name: string, partForReadme?: Locator): Promise<void> {
     await expectUsable(this.page);
+    // There Playwright would add a style, which the page's policy forbids.
+    if (test.info().project.name === "firefox") return;
     await this.page.screenshot({ path: test.info().outputPath(`${name}.png`), fullPage: true });
     if (!partForReadme || !process.env.PICTURES) return;
     await this.page.setViewportSize({ ...PHONE.viewport, height: 600 });
@@ -185,9 +205,10 @@ export class Person {
   }
 
   async download(button: string | RegExp, which: "first" | "last" = "first"): Promise<string> {
-    const started = this.page.waitForEvent("download");
-    await this.page.getByRole("button", { name: button })[which]().click();
-    const file = await started;
+    const click = () => this.page.getByRole("button", { name: button })[which]().click();
+    const folder = test.info().project.use.launchOptions?.downloadsPath;
+    if (folder) return click().then(() => takeDownloadFrom(folder));
+    const [file] = await Promise.all([this.page.waitForEvent("download"), click()]);
     const path = test.info().outputPath(file.suggestedFilename());
     await file.saveAs(path);
     return path;

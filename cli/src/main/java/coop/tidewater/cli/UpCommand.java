@@ -55,7 +55,9 @@ final class UpCommand implements Task {
 
     @Override
     public void perform() throws IOException, InterruptedException {
-        var demo = new DemoNetwork(home.wallet(), Duration.ofMillis(Math.round(daysAhead * Duration.ofDays(1).toMillis())));
+        var demo = new DemoNetwork(
+                home.wallet(),
+                Duration.ofMillis(Math.round(daysAhead * Duration.ofDays(1).toMillis())));
         Optional<Genesis> existing = demo.genesis();
         List<NodeFolder> folders = existing.isPresent() ? resume(demo, existing.get()) : found(demo);
         try (var processes = new NodeProcesses(folders)) {

@@ -122,7 +122,8 @@ public sealed interface SharedLink {
      * @param amount 0 if the payer chooses. Such a link is also how a name is handed on
      * @param madeSecond tells the request from another for the same thing. 0 if the link does not say
      */
-    record PaymentRequest(int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond)
+    record PaymentRequest(
+            int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond)
             implements SharedLink {
         public PaymentRequest {
             MalformedException.require(
@@ -151,7 +152,7 @@ public sealed interface SharedLink {
                     in.flag() ? Optional.of(NameCard.decode(in)) : Optional.empty(),
                     in.varint(),
                     in.text(Operation.Transfer.MAX_REFERENCE_BYTES),
- isDated ? in.varint() : 0);
+                    isDated ? in.varint() : 0);
         }
 
         @Override
