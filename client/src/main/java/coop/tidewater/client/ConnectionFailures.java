@@ -39,7 +39,7 @@ final class ConnectionFailures {
                     case CertificateExpiredException _, CertificateNotYetValidException _ ->
                         "its certificate is not valid today; if this machine's date is right, tell its operator";
                     case CertPathBuilderException _ ->
-                        "its certificate is from no authority that this machine trusts; ask its operator for a trusted.pem";
+                        "no certification path leads to it from an authority that this machine trusts; ask its operator for a trusted.pem";
                     case TimeoutException _ -> "it did not answer in time";
                     default -> null;
                 });

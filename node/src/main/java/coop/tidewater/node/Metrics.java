@@ -17,6 +17,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -74,11 +75,13 @@ record Metrics(PrometheusRegistry registry) {
         gauge("commons_protocol_newest_version", "That this release speaks", Version::newest);
         bySeat(
                 host,
+                ledger,
                 "commons_seat_lateness_seconds",
                 "By how much its signatures of blocks follow the quickest third's",
                 seat -> seat.latenessMillis() / 1e3);
         bySeat(
                 host,
+                ledger,
                 "commons_seat_missed_ratio",
                 "The share of the newest blocks that it did not sign",
                 SeatHealth::missedShare);
@@ -148,13 +151,18 @@ record Metrics(PrometheusRegistry registry) {
                 () -> loop.progress().map(figure::applyAsLong).orElse(0L).doubleValue());
     }
 
-    private void bySeat(Host host, String name, String help, ToDoubleFunction<SeatHealth> figure) {
+    /** Not a number for a seat that has not been timed yet. */
+    private void bySeat(Host host, Ledger ledger, String name, String help, ToDoubleFunction<SeatHealth> figure) {
         GaugeWithCallback.builder()
                 .name(name)
                 .help(help)
                 .labelNames("seat")
-                .callback(report -> host.seats()
-                        .forEach(seat -> report.call(figure.applyAsDouble(seat), Integer.toString(seat.seat()))))
+                .callback(report -> {
+                    var figures = new TreeMap<Integer, Double>();
+                    ledger.head().nextRoster().seats().forEach(seat -> figures.put(seat.id(), Double.NaN));
+                    host.seats().forEach(seat -> figures.replace(seat.seat(), figure.applyAsDouble(seat)));
+                    figures.forEach((seat, value) -> report.call(value, seat.toString()));
+                })
                 .register(registry);
     }
 
