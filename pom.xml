@@ -15,6 +15,7 @@
     <module>ledger</module>
     <module>replica</module>
     <module>client</module>
+    <module>migrate</module>
     <module>node</module>
     <module>lab</module>
     <module>cli</module>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>coop.tidewater</groupId>
+      <artifactId>migrate</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>coop.tidewater</groupId>
       <artifactId>replica</artifactId>
       <version>${project.version}</version>
     </dependency>

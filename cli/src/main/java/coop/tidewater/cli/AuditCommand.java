@@ -1,5 +1,7 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.migrate.Replayer;
+import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
@@ -114,7 +116,7 @@ final class AuditCommand implements Task {
     private ArchiveAudit.Report replay(ArchiveAudit audit, Path foundingState) throws IOException {
         Path folder =
                 Files.createTempDirectory(Files.createDirectories(home.wallet().path()), "audit");
-        try (Ledger founded = Ledger.open(audit.genesis(), Optional.of(foundingState), folder, Cadence.STANDARD, 0)) {
+        try (var founded = new Replayer(audit.genesis(), foundingState, folder)) {
             return audit.run(Optional.of(founded));
         } finally {
             try (Stream<Path> files = Files.walk(folder)) {
@@ -131,26 +133,37 @@ final class AuditCommand implements Task {
                 throw new CommandException(config.dataFolder() + " holds no ledger yet");
             }
             RocksStore.requireSound(data.ledger());
-            try (Ledger kept = Ledger.openAtCheckpoint(genesis, RocksStore.open(data.ledger()))) {
-                report(audit(kept, config.foundingState(), data.clearScratch()));
+            Path scratch = data.clearScratch();
+            try (Ledger kept = Ledger.openAtCheckpoint(genesis, RocksStore.open(ledgerToRead(data)))) {
+                report(audit(kept, config.foundingState(), scratch));
             } finally {
                 data.clearScratch();
             }
         }
     }
 
+    /** An audit leaves a folder of version 1 as that version can run on it. */
+    private static Path ledgerToRead(DataFolder data) throws IOException {
+        if (!V1Ledger.isIn(data.ledger())) {
+            return data.ledger();
+        }
+        Path copy = data.copyLedgerToScratch();
+        V1Ledger.handOverUnchecked(copy);
+        return copy;
+    }
+
     private Audit.Report audit(Ledger kept, Optional<Path> foundingState, Path scratch) {
-        Optional<Ledger> founded = foundingState.flatMap(folder -> foundUnlessDamaged(kept.genesis(), folder, scratch));
+        Optional<Replayer> founded = foundingState.flatMap(folder -> foundUnlessDamaged(kept.genesis(), folder, scratch));
         try {
-            return Audit.of(kept, founded);
+            return Audit.of(kept, founded.map(Audit.Rules.class::cast));
         } finally {
-            founded.ifPresent(Ledger::close);
+            founded.ifPresent(Replayer::close);
         }
     }
 
-    private Optional<Ledger> foundUnlessDamaged(Genesis genesis, Path foundingState, Path scratch) {
+    private Optional<Replayer> foundUnlessDamaged(Genesis genesis, Path foundingState, Path scratch) {
         try {
-            return Optional.of(Ledger.open(genesis, Optional.of(foundingState), scratch, Cadence.STANDARD, 0));
+            return Optional.of(new Replayer(genesis, foundingState, scratch));
         } catch (StoreException e) {
             if (!e.isDamage()) {
                 throw e;

@@ -16,12 +16,13 @@ import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
     private static final List<String> MODULES =
-            List.of("protocol", "hashgraph", "ledger", "replica", "client", "node", "lab", "cli");
+            List.of("protocol", "hashgraph", "ledger", "replica", "client", "migrate", "node", "lab", "cli");
     private static final List<String> REPLICAS_PARTS =
             List.of("wire", "host", "peers", "fetch", "mempool", "certify", "sync", "dag", "verify", "create");
     private static final String[] STATE_MACHINES = {
         "coop.tidewater.hashgraph..", "coop.tidewater.client.failover..", "coop.tidewater.replica.."
     };
+    private static final String FROZEN = "coop.tidewater.migrate.v1..";
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("coop.tidewater");
@@ -50,12 +51,30 @@ class ArchitectureTest {
         var names = new ArrayList<String>();
         for (String module : MODULES) {
             try (Stream<Path> files = Files.walk(Path.of("..", module, "src"))) {
-                files.map(file -> file.getFileName().toString())
+                files.filter(file -> !file.toString().contains("/migrate/v1/")).map(file -> file.getFileName().toString())
                         .filter(name -> name.endsWith(".java") && !name.equals("package-info.java"))
                         .forEach(names::add);
             }
         }
         assertThat(names).contains("Replica.java").doesNotHaveDuplicates();
+    }
+
+    @Test
+    void whatIsFrozenOfVersion1UsesNoLiveCodeThatCouldChangeAndIsUsedOnlyThroughItsModule() {
+        noClasses()
+                .that()
+                .resideInAPackage(FROZEN)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("coop[.]tidewater[.](?!migrate[.]v1[.]|protocol[.](crypto|wire)[.]|ledger[.]store[.](RocksStore|StoreException)$).*")
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("coop.tidewater.migrate..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(FROZEN)
+                .check(PRODUCT);
     }
 
     private static void requireLayers(String prefix, List<String> layers) {

@@ -57,9 +57,11 @@ final class Checkpointer {
         if (checkpoint.followsAGap(receipts.block().header())) {
             index.addNumbers(BlockBody.of(new Block(receipts.block(), link.body())));
         }
+        int version = state.certifiedGovernance().roster().version();
         state.certifyOldest(Anchor.of(receipts.block()), withBlock, sinceCheckpoint, save);
         bodyBytesSinceCheckpoint += link.body().length;
-        if (isCheckpointDue()) {
+        // The next release may lack these rules, so it must find no block of theirs to replay.
+        if (isCheckpointDue() || link.applied().nextRoster().version() > version) {
             takeCheckpoint();
         }
     }

@@ -1,5 +1,12 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.function.Predicate;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
@@ -33,12 +40,23 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
                 new Backfill(state, vault.disk())));
     }
 
+    /** For making the next block. In an epoch of an older version, only a snapshot or that version's rules lead on. */
+    BlockMaker liveRules() {
+        if (isInAnOlderVersion()) {
+            throw new IllegalStateException("this release's rules do not run the blocks of version " + chain.newest().nextRoster().version());
+        }
+        return chain;
+    }
+
+    private boolean isInAnOlderVersion() {
+        return chain.newest().nextRoster().version() < Version.oldest();
+    }
+
     /** Goes on to the newest certified block on the disk, and syncs. */
     void replayOwnBlocks(History history) {
         try {
             for (var next = nextBlockIn(history); next.isPresent(); next = nextBlockIn(history)) {
-                BlockMaker.Link link =
-                        chain.takeCertified(chain.replay(next.get()).header());
+                BlockMaker.Link link = replay(next.get());
                 archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
             }
         } catch (NotHeldException afterRepair) {
@@ -47,7 +65,18 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
         archivist.sync();
     }
 
+    private BlockMaker.Link replay(Block block) {
+        Committee signers = chain.committee();
+        BlockHeader last = chain.newest().header();
+        try {
+            return chain.takeCertified(chain.replay(block).header());
+        } catch (MalformedException | DivergenceException e) {
+            boolean isAsCertified = block.header().previous().equals(last.hash(archivist.checkpoint().network())) && block.hasItsBody() && signers.certifies(block.certified());
+            throw StoreException.notReplayed(last.height() + 1, isAsCertified, e);
+        }
+    }
+
     private Optional<Block> nextBlockIn(History history) {
-        return history.block(chain.newest().header().height() + 1);
+        return isInAnOlderVersion() ? Optional.empty() : history.block(chain.newest().header().height() + 1);
     }
 }

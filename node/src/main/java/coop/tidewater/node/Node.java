@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
         stopwatch.lap("Java");
         Warmup warmup = Warmup.begin();
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
+        data.carryOver(genesis);
         // From here on, nothing that it has said towards a rescue is its last word.
         data.remove(DataFolder.RescueFile.NOTES);
         data.clearScratch(); // An audit or a rescue that was killed has left texts there, which may be erased.

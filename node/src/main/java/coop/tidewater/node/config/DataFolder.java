@@ -1,5 +1,11 @@
 package coop.tidewater.node.config;
 
+import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.migrate.V1Log;
+import coop.tidewater.protocol.Genesis;
+import static coop.tidewater.node.config.FlatFolders.delete;
+import static coop.tidewater.node.config.FlatFolders.filesIn;
+import static coop.tidewater.node.config.FlatFolders.renameDurably;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -35,13 +41,16 @@ public final class DataFolder implements Closeable {
     private static final String OWNER = "owner";
     private static final String EVENTS = "events";
     private static final String LEDGER = "ledger";
+    private static final String VERSION_1_EVENTS = "events-v1";
+    private static final String SCRATCH_COPY = "scratch-copy";
+    private static final String NEXT_LEDGER = "ledger-next";
     private static final String VERSION = "version";
     private static final String FIRST_OPEN_EPOCH = "first-open-epoch";
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
     private static final String ACCOUNT = "account.txt";
-    private static final Pattern SET_ASIDE = Pattern.compile(DAMAGED_LEDGER + "|(events-damaged|evidence)-\\d+");
+    private static final Pattern SET_ASIDE = Pattern.compile(DAMAGED_LEDGER + "|" + VERSION_1_EVENTS + "|(events-damaged|evidence)-\\d+");
 
     /** Closing any channel to a file drops the whole process's lock on it, so a second one must not even be opened. */
     private static final Set<Path> LOCKED_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
@@ -59,6 +68,7 @@ public final class DataFolder implements Closeable {
             DataFolder data = lock(Files.createDirectories(folder).toRealPath());
             try {
                 data.claim("node " + id + " of network " + network);
+                data.takeNextLedger();
             } catch (IOException | SetupException e) {
                 data.close();
                 throw e;
@@ -90,11 +100,7 @@ public final class DataFolder implements Closeable {
 
     /** A start that failed may have left a ledger without any table. */
     public static boolean hasLedger(Path folder) throws IOException {
-        return filesIn(folder.resolve(LEDGER)).stream().anyMatch(DataFolder::isTable);
-    }
-
-    private static boolean isTable(Path file) {
-        return file.toString().endsWith(".sst");
+        return filesIn(folder.resolve(LEDGER)).stream().anyMatch(FlatFolders::isTable);
     }
 
     /** Whether a node is running on it. */
@@ -134,7 +140,6 @@ public final class DataFolder implements Closeable {
         if (!found.equals(owner)) {
             throw new SetupException("the data folder " + folder + " belongs to " + found + ", not to " + owner);
         }
-        // An older release would run the newest blocks differently, and take the ledger for damaged.
         Version.adviceFor(version()).ifPresent(advice -> {
             throw new SetupException(advice);
         });
@@ -174,6 +179,46 @@ public final class DataFolder implements Closeable {
         if (epoch > firstOpenEpoch()) {
             write(FIRST_OPEN_EPOCH, Checksum.added(new Encoder().varint(epoch).toBytes()));
         }
+    }
+
+    /**
+     * Makes what version 1 has left here fit for this release, and does nothing if there is none. The ledger's newest blocks are run on a
+     * copy, so the folder is as it was unless they lead to the certified root. Cut short at any moment, it is simply done again.
+     */
+    public void carryOver(Genesis genesis) throws IOException {
+        if (V1Ledger.isIn(ledger())) {
+            Path copy = copyLedgerToScratch();
+            try {
+                V1Ledger.open(genesis, copy).close();
+                raiseVersion(Version.oldest());
+                renameDurably(copy, folder.resolve(NEXT_LEDGER));
+            } finally {
+                delete(copy);
+            }
+            takeNextLedger();
+        }
+        if (V1Log.isIn(events())) {
+            Path kept = folder.resolve(VERSION_1_EVENTS);
+            if (V1Log.isIn(kept)) {
+                throw new SetupException(events() + " and " + kept + " both hold a log of version 1, as if a backup had been"
+                        + " copied over this folder. Restore it into an empty one");
+            }
+            raiseVersion(Version.oldest());
+            renameDurably(Files.setLastModifiedTime(events(), FileTime.from(Instant.now())), kept);
+        }
+    }
+
+    /** A ledger gets that name only when it is whole and durable, and from then on it is the node's. */
+    private void takeNextLedger() throws IOException {
+        if (has(NEXT_LEDGER)) {
+            delete(ledger());
+            renameDurably(folder.resolve(NEXT_LEDGER), ledger());
+        }
+    }
+
+    /** Where version 1's event log is, if there is one: before it is carried over, or after. */
+    public Path version1Events() throws IOException {
+        return V1Log.isIn(events()) ? events() : folder.resolve(VERSION_1_EVENTS);
     }
 
     public Path events() {
@@ -258,47 +303,15 @@ public final class DataFolder implements Closeable {
         return emptied;
     }
 
-    /** A place for the ledger that an audit or a rescue works on, with nothing in it. */
+    /** A place for the ledger that an audit founds, with nothing in it. Any copy of the ledger is deleted too. */
     public Path clearScratch() throws IOException {
+        delete(folder.resolve(SCRATCH_COPY));
         return delete(folder.resolve("scratch"));
     }
 
-    /** A copy of the ledger in that place. RocksDB never changes a table's file, so those are shared where they can be. */
+    /** A copy of the ledger, which shares its large files. */
     public Path copyLedgerToScratch() throws IOException {
-        Path scratch = Files.createDirectories(clearScratch());
-        for (Path file : filesIn(ledger())) {
-            Path twin = scratch.resolve(file.getFileName());
-            if (!isTable(file) || !link(twin, file)) {
-                Files.copy(file, twin);
-            }
-        }
-        return scratch;
-    }
-
-    private static boolean link(Path link, Path file) {
-        try {
-            Files.createLink(link, file);
-            return true;
-        } catch (IOException | UnsupportedOperationException cannotLink) {
-            return false;
-        }
-    }
-
-    private static Path delete(Path flatFolder) throws IOException {
-        for (Path file : filesIn(flatFolder)) {
-            Files.delete(file);
-        }
-        Files.deleteIfExists(flatFolder);
-        return flatFolder;
-    }
-
-    private static List<Path> filesIn(Path path) throws IOException {
-        if (!Files.exists(path)) {
-            return List.of();
-        }
-        try (Stream<Path> files = Files.list(path)) {
-            return files.toList();
-        }
+        return FlatFolders.copyLedger(ledger(), delete(folder.resolve(SCRATCH_COPY)));
     }
 
     /** Leaves the reason for a halt where it outlasts the process. */

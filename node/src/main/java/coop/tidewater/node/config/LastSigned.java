@@ -1,5 +1,6 @@
 package coop.tidewater.node.config;
 
+import coop.tidewater.migrate.V1Event;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -111,6 +112,11 @@ public final class LastSigned {
         return place != null
                 && !Place.of(logged).isBefore(place)
                 && !Place.of(logged).isRivalOf(place);
+    }
+
+    /** The same for a log of version 1. */
+    public boolean isCoveredInVersion1By(V1Event logged) {
+        return place != null && !new Place(logged.epoch(), Hash.ZERO, logged.packedSlot()).isBefore(place) && place.identity.equals(Hash.ZERO);
     }
 
     /** A crash may have come between the log and this file. The node is about to show that event, so it must count. */

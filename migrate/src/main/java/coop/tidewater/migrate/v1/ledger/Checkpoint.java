@@ -1,0 +1,60 @@
+package coop.tidewater.migrate.v1.ledger;
+
+import coop.tidewater.migrate.v1.ledger.store.Run;
+import coop.tidewater.migrate.v1.ledger.store.Store;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.migrate.v1.ledger.store.Table;
+import coop.tidewater.migrate.v1.protocol.Genesis;
+import coop.tidewater.migrate.v1.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.migrate.v1.protocol.proof.Anchor;
+import coop.tidewater.protocol.wire.Decoder;
+
+/**
+ * Names the block whose state the store holds. It is written in one batch with that state; the certified blocks after it
+ * are replayed at the next start.
+ *
+ * @param ordinal how many checkpoints came before; the founding state is number 0
+ * @param restoredMillis the time of the last block that was reached by a snapshot, or 0
+ */
+public record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis) {
+    /** How long a member can count on getting an action's receipt again. */
+    private static final long RECEIPT_MEMORY_MILLIS = 10 * 60_000;
+
+    static Checkpoint founding(Genesis genesis, long postCount) {
+        return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0);
+    }
+
+    /** A store that has none is empty, and so holds no state with the genesis's root. */
+    public static Checkpoint read(Store store, Genesis genesis) {
+        Checkpoint checkpoint = store.get(Table.CHECKPOINT, 0)
+                .map(bytes -> Decoder.whole(bytes, Checkpoint::decode))
+                .orElseGet(() -> founding(genesis, 0));
+        if (!checkpoint.network.equals(genesis.hash())) {
+            throw new StoreException("the stored state is of network " + checkpoint.network + ", not of " + genesis);
+        }
+        return checkpoint;
+    }
+
+    Checkpoint next(Anchor block, long posts) {
+        return new Checkpoint(network, ordinal + 1, block, posts, restoredMillis);
+    }
+
+
+    private static Checkpoint decode(Decoder in) {
+        return new Checkpoint(Hash.decode(in), in.varint(), Anchor.decode(in), in.varint(), in.varint());
+    }
+
+    Run toRun() {
+        return Run.of(Table.CHECKPOINT, 0, out -> {
+            network.encode(out);
+            anchor.encode(out.varint(ordinal));
+            out.varint(postCount).varint(restoredMillis);
+        });
+    }
+
+    /** Whether, as of that block, a snapshot had lately skipped blocks whose receipts other nodes still give. */
+    boolean followsAGap(BlockHeader block) {
+        return restoredMillis > 0 && block.timeMillis() - restoredMillis < RECEIPT_MEMORY_MILLIS;
+    }
+}

@@ -1,0 +1,100 @@
+package coop.tidewater.migrate.v1.ledger.rules;
+
+import coop.tidewater.migrate.v1.protocol.action.Verdict;
+import coop.tidewater.migrate.v1.protocol.quota.Unarchived;
+import coop.tidewater.migrate.v1.protocol.state.Archives;
+import coop.tidewater.migrate.v1.protocol.state.Archives.Archive;
+import coop.tidewater.migrate.v1.protocol.state.Change;
+import coop.tidewater.migrate.v1.protocol.state.Post;
+import coop.tidewater.migrate.v1.protocol.state.Reach;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** What the archives attest and the operators vote releases old history, and gives co-ops their room on the nodes' disks back. */
+final class ArchiveRules {
+    private final Records records;
+    private final long height;
+    private final long timeMillis;
+
+    ArchiveRules(Records records, long height, long timeMillis) {
+        this.records = records;
+        this.height = height;
+        this.timeMillis = timeMillis;
+    }
+
+    /** An archive may attest to less than before. That takes back nothing that is released, but it warns the operators. */
+    Verdict attest(ActingAccount signer, Reach held) {
+        Optional<Archive> archive = archives().signingAs(signer.number());
+        if (archive.isEmpty()) {
+            return Verdict.NOT_AN_ARCHIVE;
+        }
+        if (!new Reach(height - 1, now().pages()).covers(held)) {
+            return Verdict.BEYOND_THE_HISTORY;
+        }
+        set(archives().with(new Archive(signer.number(), archive.get().address(), held, timeMillis)));
+        return Verdict.DONE;
+    }
+
+    /** Each co-op counts once, so that the number required is one of co-ops. */
+    Verdict check(Change.SetArchive change) {
+        if (records.accounts().get(change.account()).isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        if (change.address().isEmpty()) {
+            return archives().signingAs(change.account()).isPresent() ? Verdict.DONE : Verdict.NOT_AN_ARCHIVE;
+        }
+        List<Archive> others = archives().without(change.account()).listed();
+        if (others.stream().anyMatch(other -> coopOf(other.account()) == coopOf(change.account()))) {
+            return Verdict.COOP_HAS_AN_ARCHIVE;
+        }
+        return others.size() < Archives.MAX_LISTED ? Verdict.DONE : Verdict.TOO_MANY_SEATS;
+    }
+
+    /** One that has moved attests anew. */
+    void enact(Change.SetArchive change) {
+        set(
+                change.address().isEmpty()
+                        ? archives().without(change.account())
+                        : archives().with(new Archive(change.account(), change.address())));
+    }
+
+    void require(int count) {
+        set(archives().requiring(count));
+    }
+
+    void releaseAll() {
+        changeEachCoop(_ -> Unarchived.NONE);
+        set(archives().waiving(now()));
+    }
+
+    private void set(Archives changed) {
+        Archives archives = changed.releasing(changed.attested());
+        if (archives.released().covers(archives.tallied())) {
+            changeEachCoop(Unarchived::afterRelease);
+            archives = archives.talliedAt(now());
+        }
+        records.setGovernance(records.governance().withArchives(archives));
+    }
+
+    private void changeEachCoop(UnaryOperator<Unarchived> change) {
+        for (int id = 0; records.coops().get(id).isPresent(); id++) {
+            if (!records.coops().get(id).orElseThrow().unarchived().equals(Unarchived.NONE)) {
+                records.coops().change(id, coop -> coop.withUnarchived(change.apply(coop.unarchived())));
+            }
+        }
+    }
+
+    /** The last page of posts, while it is not full, is left out: so up to 4 MB are not counted against any co-op. */
+    private Reach now() {
+        return new Reach(height, records.posts().count() / Post.PER_PAGE);
+    }
+
+    private int coopOf(long account) {
+        return records.accounts().get(account).orElseThrow().coop();
+    }
+
+    private Archives archives() {
+        return records.governance().archives();
+    }
+}

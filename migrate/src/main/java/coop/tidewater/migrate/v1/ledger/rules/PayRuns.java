@@ -1,0 +1,81 @@
+package coop.tidewater.migrate.v1.ledger.rules;
+
+import coop.tidewater.migrate.v1.protocol.action.Operation;
+import coop.tidewater.migrate.v1.protocol.action.Verdict;
+import coop.tidewater.migrate.v1.protocol.state.Account;
+import coop.tidewater.migrate.v1.protocol.state.RunRecord;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Pay runs, for one block. A batch pays all of its rows or none, and one that pays none stays payable. The first that pays binds the run's
+ * name; from then on the payer can pay only those rows under it, and each once, whoever signs and whatever they have lost.
+ */
+final class PayRuns {
+    private final Records.Array<Account> accounts;
+    private final Records.Array<RunRecord> runs;
+    private final Meter meter;
+    private final Records records;
+    private final PaymentPace pace;
+
+    PayRuns(Records records, Meter meter, long timeMillis) {
+        this.records = records;
+        this.pace = new PaymentPace(records.governance().paymentsBusyUntilMicros(), timeMillis);
+        this.accounts = records.accounts();
+        this.runs = records.runs();
+        this.meter = meter;
+    }
+
+    boolean blockHasRoomFor(int payments, int coop) {
+        return pace.hasRoomFor(payments, coop);
+    }
+
+    Verdict pay(ActingAccount payer, Operation.PayBatch batch) {
+        Optional<RunRecord.Place> place =
+                RunRecord.search(payer.number(), batch.run().name(), runs::get);
+        Optional<RunRecord> known = place.flatMap(RunRecord.Place::run);
+        RunRecord run = known.orElseGet(() -> RunRecord.begun(payer.number(), batch.run()));
+        Verdict verdict = check(payer, run, batch);
+        if (verdict != Verdict.DONE) {
+            return verdict;
+        }
+        RunRecord paid = run.withPaid(batch.index());
+        if (known.isPresent()) {
+            runs.set(place.orElseThrow().number(), paid);
+        } else {
+            long number = runs.add(paid);
+            place.ifPresent(parent -> runs.change(parent.number(), above -> above.withChild(parent.isRight(), number)));
+        }
+        meter.hold(payer.number(), Prices.of(paid) - known.map(Prices::of).orElse(0L));
+        credit(payer.number(), -batch.credits().orElseThrow());
+        batch.rows().forEach(row -> credit(row.recipient(), row.amount()));
+        pace.spend(batch.payments(), payer.account().coop());
+        records.setGovernance(records.governance().withPaymentsBusyUntilMicros(pace.busyUntilMicros()));
+        return Verdict.DONE;
+    }
+
+    private Verdict check(ActingAccount payer, RunRecord run, Operation.PayBatch batch) {
+        if (!run.id().equals(batch.run())) {
+            return Verdict.RUN_DIFFERS;
+        }
+        if (!run.unpaid().get(batch.index())) {
+            return Verdict.ALREADY_PAID;
+        }
+        // Accounts are numbered without gaps.
+        if (accounts.get(batch.rows().stream()
+                        .mapToLong(Operation.Transfer::recipient)
+                        .max()
+                        .orElseThrow())
+                .isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        OptionalLong credits = batch.credits();
+        return credits.isPresent() && credits.getAsLong() <= payer.account().balance()
+                ? Verdict.DONE
+                : Verdict.INSUFFICIENT_FUNDS;
+    }
+
+    private void credit(long account, long amount) {
+        accounts.change(account, found -> found.withBalance(Math.addExact(found.balance(), amount)));
+    }
+}

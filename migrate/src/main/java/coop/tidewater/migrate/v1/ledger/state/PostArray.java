@@ -1,0 +1,218 @@
+package coop.tidewater.migrate.v1.ledger.state;
+
+import coop.tidewater.migrate.v1.ledger.rules.Records;
+import coop.tidewater.migrate.v1.ledger.store.Batch;
+import coop.tidewater.migrate.v1.ledger.store.Run;
+import coop.tidewater.migrate.v1.ledger.store.Shredder;
+import coop.tidewater.migrate.v1.ledger.store.Store;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.migrate.v1.ledger.store.Table;
+import coop.tidewater.migrate.v1.ledger.tree.DenseTree;
+import coop.tidewater.migrate.v1.ledger.tree.Nodes;
+import coop.tidewater.migrate.v1.ledger.tree.TrailingTree;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.migrate.v1.protocol.state.Post;
+import coop.tidewater.migrate.v1.protocol.state.StateSummary;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * The posts, which live on disk in {@link PostPage}s, with their bodies apart. It has the layers of a {@link HotArray}, and one more:
+ * certified pages stay in memory until a checkpoint saves them. Old pages may be dropped, and of a volume that is wholly dropped memory
+ * holds only the root. What it says of certified posts is for the writer, or for a reader that holds the {@link State}'s lock.
+ */
+public final class PostArray implements Records.Posts {
+    static final int VOLUME_LEVEL = Post.VOLUME_LEVELS - Post.PAGE_LEVELS;
+
+    private static final int GROUP_LEVEL = VOLUME_LEVEL + DroppedVolumes.GROUP_LEVEL;
+
+    /** @param bodiless the posts that came without their bodies */
+    private record Changes(Run pages, Run pageRoots, Run bodies, long[] bodiless, Run erasures) {}
+
+    private final Store store;
+    private final TrailingTree pageTree = new TrailingTree();
+    private final Map<Long, byte[]> unsavedPages = new HashMap<>();
+    private final Deque<Changes> uncertifiedNewestFirst = new ArrayDeque<>();
+    private final NavigableMap<Long, Post> addedPosts = new TreeMap<>();
+    private final NavigableMap<Long, byte[]> addedBodies = new TreeMap<>();
+    private final SortedMap<Long, byte[]> erasedBodies = new TreeMap<>();
+    private final MissingPages missing;
+    private long count;
+    private long sealedCount;
+    private long firstKeptPage;
+
+    private DroppedVolumes dropped = DroppedVolumes.NONE;
+
+    PostArray(Store store, long count) {
+        this.store = store;
+        this.count = count;
+        this.sealedCount = count;
+        store.scan(Table.VOLUME_ROOTS, roots -> {
+            pageTree.extendBy(VOLUME_LEVEL, Nodes.of(requireDense(roots, dropped.size())));
+            drop(certifiedTree().subtreeRoots(VOLUME_LEVEL, dropped.size()));
+        });
+        long firstRoot = certifiedTree().size();
+        store.scan(
+                Table.POST_PAGE_ROOTS,
+                roots -> pageTree.load(Nodes.of(
+                        requireDense(roots.from(firstRoot), certifiedTree().size()))));
+        this.firstKeptPage = Math.max(
+                firstRoot,
+                store.get(Table.FIRST_KEPT_PAGE, 0)
+                        .map(page -> Decoder.whole(page, Decoder::varint))
+                        .orElse(0L));
+        this.missing = new MissingPages(store, firstKeptPage, certifiedTree().size());
+    }
+
+    private static Run requireDense(Run hashes, long firstKey) {
+        int size = hashes.size();
+        if (size > 0 && (hashes.key(size - 1) != firstKey + size - 1 || hashes.values().length != size * Hash.BYTES)) {
+            throw new NotHeldException("its state");
+        }
+        return hashes;
+    }
+
+    // The open block
+
+    @Override
+    public long count() {
+        return count;
+    }
+
+    @Override
+    public Post get(long number) {
+        return Objects.requireNonNullElseGet(
+                addedPosts.get(number),
+                () -> sealedPage(PostPage.numberOf(number)).get(number));
+    }
+
+    @Override
+    public Hash subtreeRoot(int levels, long index) {
+        return levels == Post.VOLUME_LEVELS && index < dropped.size()
+                ? dropped.root(index)
+                : pageTree.applied().node(levels - Post.PAGE_LEVELS, index);
+    }
+
+    @Override
+    public long add(Post post, byte[] body) {
+        addedPosts.put(count, post);
+        addedBodies.put(count, body);
+        return count++;
+    }
+
+    @Override
+    public void deleteBody(long number) {
+        addedBodies.remove(number);
+        erasedBodies.put(number, new byte[0]);
+    }
+
+    /**
+     * Throws unless the records are held of the page that is not full yet, which is the only one that a block can need. Every block
+     * asks for it, so whoever signs one holds all that later blocks need.
+     */
+    void requireOpenPage() {
+        if (count % PostPage.POSTS > 0) {
+            missing.requireRecordsOf(PostPage.numberOf(count));
+        }
+    }
+
+    boolean holdsOpenPage() {
+        return count % PostPage.POSTS == 0 || !missing.lacksRecords(PostPage.numberOf(count));
+    }
+
+    /** A page as the block before the open one left it. */
+    private PostPage sealedPage(long page) {
+        if (page * PostPage.POSTS >= sealedCount) {
+            return PostPage.EMPTY;
+        }
+        return Run.find(uncertifiedNewestFirst.stream().map(Changes::pages).toList(), page)
+                .or(() -> Optional.ofNullable(unsavedPages.get(page)))
+                .or(() -> store.get(Table.POST_PAGES, page))
+                .map(bytes -> Decoder.whole(bytes, PostPage::decode))
+                .orElseThrow(() -> StoreException.damaged("page " + page + " of the posts is missing"));
+    }
+
+    StateSummary.Extent seal() {
+        var pages = new Run.Builder(Table.POST_PAGES);
+        var roots = new Run.Builder(Table.POST_PAGE_ROOTS);
+        while (!addedPosts.isEmpty()) {
+            long number = PostPage.numberOf(addedPosts.firstKey());
+            NavigableMap<Long, Post> onPage = addedPosts.headMap((number + 1) * PostPage.POSTS, false);
+            PostPage page = sealedPage(number).with(onPage);
+            pages.add(number, page::encode);
+            roots.add(number, page.root()::encode);
+            onPage.clear();
+        }
+        long[] bodiless = addedBodies.entrySet().stream()
+                .filter(body -> body.getValue().length == 0)
+                .mapToLong(Map.Entry::getKey)
+                .toArray();
+        LongStream.of(bodiless).forEach(addedBodies::remove);
+        var changes = new Changes(
+                pages.build(),
+                roots.build(),
+                Run.of(Table.POST_BODIES, addedBodies),
+                bodiless,
+                Run.of(Table.POST_BODIES, erasedBodies));
+        addedBodies.clear();
+        erasedBodies.clear();
+        sealedCount = count;
+        uncertifiedNewestFirst.addFirst(changes);
+        return new StateSummary.Extent(count, pageTree.apply(Nodes.of(changes.pageRoots)));
+    }
+
+    // Certified posts
+
+    void certifyOldest(long height, Batch withBlock, Batch atCheckpoint) {
+        Changes changes = uncertifiedNewestFirst.removeLast();
+        pageTree.certifyOldest();
+        for (int i = 0; i < changes.pages.size(); i++) {
+            unsavedPages.put(changes.pages.key(i), changes.pages.value(i));
+        }
+        for (long post : changes.bodiless) {
+            // A block that is replayed from this node's own disk has its bodies there.
+            long page = PostPage.numberOf(post);
+            if (missing.contains(page) || store.get(Table.POST_BODIES, post).isEmpty()) {
+                missing.lacksBodiesOf(page);
+            }
+        }
+        withBlock.add(changes.bodies);
+        // A body goes only with the record of its erasure, so that the last checkpoint is always whole.
+        Shredder.delete(changes.erasures, height, atCheckpoint);
+        atCheckpoint.add(changes.pages);
+        atCheckpoint.add(changes.pageRoots);
+    }
+
+    void checkpointed() {
+        unsavedPages.clear();
+    }
+
+    public MissingPages missing() {
+        return missing;
+    }
+
+    /** Its leaves are the pages' roots. */
+    public DenseTree certifiedTree() {
+        return pageTree.certified();
+    }
+
+
+
+
+    private void drop(List<Hash> nextVolumeRoots) {
+        dropped = dropped.with(nextVolumeRoots);
+        pageTree.forgetInside(VOLUME_LEVEL, dropped.size());
+        pageTree.forgetInside(GROUP_LEVEL, dropped.fullGroups());
+    }
+
+}

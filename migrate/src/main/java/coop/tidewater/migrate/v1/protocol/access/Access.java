@@ -1,0 +1,205 @@
+package coop.tidewater.migrate.v1.protocol.access;
+
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/**
+ * Who may act for an account, and what they have voted for. A motion whose time has come takes effect without any action, so
+ * always look at it {@linkplain #at at} a block time.
+ *
+ * @param keys the account's own, one for each device; never none
+ * @param votes in the order in which they were cast
+ * @param pending the motion that will take effect unless the votes change
+ * @param pause what was left of a delay when a guardian's key was put in doubt, until no such doubt is left
+ */
+public record Access(
+        List<PublicKey> keys,
+        Board board,
+        List<Vote> votes,
+        Optional<Pending> pending,
+        Optional<Pause> pause,
+        List<Mandate> mandates) {
+    public static final int MAX_KEYS = 8;
+    public static final int MAX_MANDATES = 16;
+    /** An officer may back so many motions at once, beside a halt and one about a key. Everyone else has one vote, which the next replaces. */
+    public static final int MAX_VOTES_OF_OFFICER = 4;
+
+    private static final int MAX_VOTES = MAX_KEYS + Board.MAX_TRUSTEES * (MAX_VOTES_OF_OFFICER + 2);
+
+    /**
+     * @param voter a place among the account's keys, followed by its trustees. All votes end when either list changes
+     * @param laterKey the key that cast it, if that is not the one with which the trustee was named
+     */
+    public record Vote(int voter, Motion motion, Optional<PublicKey> laterKey) {
+        static Vote decode(Decoder in) {
+            return new Vote(
+                    in.varint(MAX_KEYS + Board.MAX_TRUSTEES),
+                    Motion.decode(in),
+                    in.flag() ? Optional.of(PublicKey.decode(in)) : Optional.empty());
+        }
+
+        void encode(Encoder out) {
+            motion.encode(out.varint(voter));
+            out.flag(laterKey.isPresent());
+            laterKey.ifPresent(key -> key.encode(out));
+        }
+    }
+
+    /** @param vote the place of the first vote for the motion */
+    public record Pending(int vote, long dueMillis) {}
+
+    /** @param vote as in {@link Pending} */
+    public record Pause(int vote, long leftMillis) {}
+
+    /** What nearly every account has: one key, and nothing else. */
+    public static Access of(PublicKey key) {
+        return new Access(List.of(key), Board.NONE, List.of(), Optional.empty(), Optional.empty(), List.of());
+    }
+
+    public boolean isPlain() {
+        return equals(of(keys.getFirst()));
+    }
+
+    public Access at(long timeMillis) {
+        return pending.isPresent() && pending.get().dueMillis <= timeMillis
+                ? carrying(pendingMotion().orElseThrow())
+                : this;
+    }
+
+    public Optional<Motion> pendingMotion() {
+        return pending.map(found -> votes.get(found.vote).motion);
+    }
+
+    public Optional<Motion> pausedMotion() {
+        return pause.map(found -> votes.get(found.vote).motion);
+    }
+
+    /** Whether this key, signing for that account, has a vote on this one, and as which voter. */
+    public OptionalInt voter(long ward, long signer, PublicKey key) {
+        if (signer == ward) {
+            return board.areOfficers() || !keys.contains(key) ? OptionalInt.empty() : OptionalInt.of(keys.indexOf(key));
+        }
+        int place = board.trustees().indexOf(new Board.Trustee(signer, key));
+        return place < 0 ? OptionalInt.empty() : OptionalInt.of(keys.size() + place);
+    }
+
+    public boolean isTrustee(int voter) {
+        return voter >= keys.size();
+    }
+
+    public Board.Trustee trustee(int voter) {
+        return board.trustees().get(voter - keys.size());
+    }
+
+    public List<Motion> motionsOf(int voter) {
+        return votes.stream()
+                .filter(vote -> vote.voter == voter)
+                .map(Vote::motion)
+                .toList();
+    }
+
+    /** Nothing may leave the account: somebody has halted it, a guardian has stepped in, or its own keys disagree. */
+    public boolean isLocked() {
+        return votes.stream()
+                .anyMatch(vote -> vote.motion instanceof Motion.Halt
+                        || (!board.areOfficers()
+                                && (isTrustee(vote.voter) || !vote.motion.equals(votes.getFirst().motion))));
+    }
+
+    /** Whether the key can do more than vote. One that is about to be removed cannot, or a thief would use the delay. */
+    public boolean empowers(PublicKey key) {
+        return !isLocked() && keeps(key);
+    }
+
+    /** Whether it is one of the account's keys, and the leading motion would not remove it. */
+    public boolean keeps(PublicKey key) {
+        return keys.contains(key)
+                && pendingMotion()
+                        .map(motion -> carrying(motion).keys.contains(key))
+                        .orElse(true);
+    }
+
+    public Optional<Mandate> mandate(String name) {
+        return mandates.stream().filter(mandate -> mandate.name().equals(name)).findFirst();
+    }
+
+    /** Whether the motion can be carried out: it leaves a key, and a treasury stays one unless its officers say otherwise. */
+    public boolean allows(Motion motion) {
+        return !(motion instanceof Motion.Revoke(PublicKey key))
+                || (keys.contains(key)
+                        ? keys.size() > 1
+                        : board.has(key) && board.without(key).areOfficers() == board.areOfficers());
+    }
+
+    /** The access once this motion has taken effect. */
+    public Access carrying(Motion motion) {
+        return switch (motion) {
+            case Motion.KeepOnly(PublicKey key) -> governedBy(List.of(key), board);
+            case Motion.Revoke(PublicKey key)
+            when keys.contains(key) ->
+                governedBy(keys.stream().filter(other -> !other.equals(key)).toList(), board);
+            case Motion.Revoke(PublicKey key) -> governedBy(keys, board.without(key));
+            case Motion.Appoint(Board appointed) -> governedBy(keys, appointed);
+            case Motion.Grant(Mandate mandate) -> withMandate(mandate.name(), Optional.of(mandate));
+            case Motion.Cancel(String name) -> withMandate(name, Optional.empty());
+            case Motion.Halt _, Motion.Withdraw _ -> this;
+        };
+    }
+
+    public Access governedBy(List<PublicKey> newKeys, Board newBoard) {
+        // A treasury pays only what its officers have approved.
+        boolean becomesTreasury = newBoard.areOfficers() && !board.areOfficers();
+        List<Mandate> kept = mandates.stream()
+                .filter(mandate -> !becomesTreasury && newKeys.contains(mandate.key()))
+                .toList();
+        return new Access(newKeys, newBoard, List.of(), Optional.empty(), Optional.empty(), kept);
+    }
+
+    /** Adds, replaces or ends the mandate with this name. The newest comes last. */
+    public Access withMandate(String name, Optional<Mandate> mandate) {
+        Stream<Mandate> others = mandates.stream().filter(other -> !other.name().equals(name));
+        return new Access(
+                keys,
+                board,
+                votes,
+                pending,
+                pause,
+                Stream.concat(others, mandate.stream()).toList());
+    }
+
+    /** They are yet to be counted. */
+    public Access withVotes(List<Vote> newVotes) {
+        return new Access(keys, board, newVotes, Optional.empty(), Optional.empty(), mandates);
+    }
+
+    public Access withDelay(Optional<Pending> newPending, Optional<Pause> newPause) {
+        return new Access(keys, board, votes, newPending, newPause, mandates);
+    }
+
+    /** The first key is in the account's record already. */
+    public static Access decode(PublicKey firstKey, Decoder in) {
+        List<PublicKey> keys = Stream.concat(Stream.of(firstKey), in.list(MAX_KEYS - 1, PublicKey::decode).stream())
+                .toList();
+        Board board = Board.decode(in);
+        List<Vote> votes = in.list(MAX_VOTES, Vote::decode);
+        Optional<Pending> pending =
+                in.flag() ? Optional.of(new Pending(in.varint(votes.size() - 1), in.varint())) : Optional.empty();
+        Optional<Pause> pause =
+                in.flag() ? Optional.of(new Pause(in.varint(votes.size() - 1), in.varint())) : Optional.empty();
+        return new Access(keys, board, votes, pending, pause, in.list(MAX_MANDATES, Mandate::decode));
+    }
+
+    public void encode(Encoder out) {
+        board.encode(out.list(keys.subList(1, keys.size()), PublicKey::encode));
+        out.list(votes, Vote::encode).flag(pending.isPresent());
+        pending.ifPresent(found -> out.varint(found.vote).varint(found.dueMillis));
+        out.flag(pause.isPresent());
+        pause.ifPresent(found -> out.varint(found.vote).varint(found.leftMillis));
+        out.list(mandates, Mandate::encode);
+    }
+}

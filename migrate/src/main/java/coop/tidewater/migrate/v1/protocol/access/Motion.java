@@ -1,0 +1,92 @@
+package coop.tidewater.migrate.v1.protocol.access;
+
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+
+/** What an account's keys and trustees can vote for. */
+public sealed interface Motion {
+    Motion WITHDRAW = new Withdraw();
+    Motion HALT = new Halt();
+
+    void encode(Encoder out);
+
+    /** Whether it changes only what may be paid, and not who decides. */
+    static boolean isOfMandate(Motion motion) {
+        return motion instanceof Grant || motion instanceof Cancel;
+    }
+
+    static Motion decode(Decoder in) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 0 -> WITHDRAW;
+            case 1 -> HALT;
+            case 2 -> new KeepOnly(PublicKey.decode(in));
+            case 3 -> new Revoke(PublicKey.decode(in));
+            case 4 -> new Appoint(Board.decode(in));
+            case 5 -> new Grant(Mandate.decode(in));
+            case 6 -> new Cancel(Mandate.decodeName(in));
+            default -> throw new MalformedException("there is no motion of kind " + kind);
+        };
+    }
+
+    /** Takes the voter's votes back. */
+    record Withdraw() implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(0);
+        }
+    }
+
+    /** Locks the account, and objects to every other motion. */
+    record Halt() implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(1);
+        }
+    }
+
+    /** This key, new or not, becomes the account's only one. */
+    record KeepOnly(PublicKey key) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(2));
+        }
+    }
+
+    /** Removes one of the account's keys, or a trustee. */
+    record Revoke(PublicKey key) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(3));
+        }
+    }
+
+    /** Replaces the board. */
+    record Appoint(Board board) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            board.encode(out.octet(4));
+        }
+    }
+
+    record Grant(Mandate mandate) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            mandate.encode(out.octet(5));
+        }
+    }
+
+    /** Ends the mandate with this name. */
+    record Cancel(String name) implements Motion {
+        public Cancel {
+            Mandate.requireName(name);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(6).text(name);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package coop.tidewater.migrate.v1.protocol.action;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.migrate.v1.protocol.event.Item;
+import coop.tidewater.migrate.v1.protocol.state.Post;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Something that a member asks for, signed. It carries its public key, so whether the signature holds depends on its
+ * bytes alone; whether that key speaks for the signer is decided at the action's place in the order.
+ *
+ * <p>An action is applied at most once because each of a signer's {@linkplain #number() numbers} can be used once. They
+ * may be used in any order, and with gaps.
+ */
+public final class Action implements Transaction {
+    public static final int VERSION = 1;
+    public static final long NO_EXPIRY = 0;
+    public static final long MAX_NUMBER = (1L << 62) - 1;
+
+    private static final String DOMAIN = "commons/action/1";
+    private static final int NETWORK_TAG_BYTES = 4;
+
+    private final byte[] bytes;
+    /** The same array, but for a whole post. */
+    private final byte[] bareBytes;
+
+    private final Hash id;
+    private final long signer;
+    private final PublicKey key;
+    private final long number;
+    private final long expiryMillis;
+    private final Operation operation;
+
+    private Action(byte[] bytes) {
+        var in = new Decoder(bytes);
+        require(in.octet() == VERSION, "an action is not of version " + VERSION);
+        in.skip(NETWORK_TAG_BYTES);
+        this.signer = in.varint();
+        this.key = PublicKey.decode(in);
+        this.number = in.varint();
+        this.expiryMillis = in.varint();
+        int operationStart = in.position();
+        this.operation = Operation.decode(in);
+        in.skip(Signature.BYTES);
+        in.finish();
+        require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
+        this.bytes = bytes;
+        this.bareBytes = operation instanceof Operation.Publish post && !post.isBare()
+                ? with(post.bare(), operationStart)
+                : bytes;
+        this.id = Hash.of(bareBytes);
+    }
+
+    private byte[] with(Operation other, int operationStart) {
+        var out = new Encoder(operationStart + 2 * Signature.BYTES).raw(bytes, 0, operationStart);
+        other.encode(out);
+        return out.raw(bytes, bytes.length - Signature.BYTES, Signature.BYTES).toBytes();
+    }
+
+
+
+
+    /**
+     * The highest number that may be used at this block time. It rises by a quarter of a billion a second, so that not
+     * even a thief can use an account's highest numbers and leave its owner none.
+     */
+    public static long highestNumberAt(long timeMillis) {
+        return (1L << 61) + (Math.min(timeMillis, 1L << 43) << 18);
+    }
+
+    /** Reads an action and keeps the array. It checks the form, not the signature. */
+    public static Action of(byte[] bytes) {
+        return new Action(bytes);
+    }
+
+    /** Reads an action behind its length. */
+    public static Action decode(Decoder in) {
+        return of(in.bytes(Item.MAX_BYTES));
+    }
+
+
+    /** Whether it names this network. The tag is only there for a clear error; the signature covers the whole id. */
+    public boolean isFor(Hash network) {
+        return ByteBuffer.wrap(bytes).getInt(1) == (int) (network.first() >>> Integer.SIZE);
+    }
+
+    /** Whether it may be put in an event: it is signed, and nobody has stripped a post of its body. */
+    public boolean verifies(Hash network) {
+        return !lacksItsBody() && isSigned(network);
+    }
+
+    public boolean lacksItsBody() {
+        return operation instanceof Operation.Publish post && post.isBare();
+    }
+
+    /** As a block holds it: a post without its body. Not a copy: never change it. */
+    public byte[] bareBytes() {
+        return bareBytes;
+    }
+
+    /** The length with which it travels, whichever form this is. */
+    public int wholeLength() {
+        return operation instanceof Operation.Publish post
+                ? bareBytes.length - Hash.BYTES + Post.SALT_BYTES + post.textBytes()
+                : bytes.length;
+    }
+
+    /** Whether its signature holds, and so does that of any new key in it. */
+    public boolean isSigned(Hash network) {
+        int signedBytes = bareBytes.length - Signature.BYTES;
+        var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
+        return isFor(network)
+                && key.verifies(message(network, bareBytes, signedBytes), signature)
+                && provesPossession();
+    }
+
+    private boolean provesPossession() {
+        return switch (operation) {
+            case Operation.Enrol(NewKey newKey) -> newKey.isForEnrolment();
+            case Operation.AppointSteward(NewKey newKey) -> newKey.isForEnrolment();
+            case Operation.RotateKey(NewKey newKey) -> newKey.isForRotationOf(signer);
+            case Operation.AddKey(NewKey newKey) -> newKey.isForRotationOf(signer);
+            case Operation.Recover(long account, NewKey newKey) -> newKey.isForRotationOf(account);
+            default -> true;
+        };
+    }
+
+    private static byte[] message(Hash network, byte[] content, int length) {
+        var out = new Encoder(1 + DOMAIN.length() + Hash.BYTES + length).text(DOMAIN);
+        network.encode(out);
+        return out.raw(content, 0, length).toBytes();
+    }
+
+    /** The hash of all of its {@linkplain #bareBytes() bare} bytes, signature included. */
+    @Override
+    public Hash id() {
+        return id;
+    }
+
+    /** The number of the account that it acts for. */
+    public long signer() {
+        return signer;
+    }
+
+    public PublicKey key() {
+        return key;
+    }
+
+    public long number() {
+        return number;
+    }
+
+
+    public boolean hasExpiredAt(long timeMillis) {
+        return expiryMillis != NO_EXPIRY && timeMillis > expiryMillis;
+    }
+
+    public Operation operation() {
+        return operation;
+    }
+
+    @Override
+    public byte[] bytes() {
+        return bytes;
+    }
+
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Action action && id.equals(action.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "action " + number + " of account " + signer + ": " + operation;
+    }
+}

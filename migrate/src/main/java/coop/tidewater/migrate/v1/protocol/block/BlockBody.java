@@ -1,0 +1,113 @@
+package coop.tidewater.migrate.v1.protocol.block;
+
+import coop.tidewater.migrate.v1.protocol.action.Action;
+import coop.tidewater.migrate.v1.protocol.action.Operation;
+import coop.tidewater.migrate.v1.protocol.action.Outcome;
+import coop.tidewater.migrate.v1.protocol.action.Payment;
+import coop.tidewater.migrate.v1.protocol.action.Ruling;
+import coop.tidewater.migrate.v1.protocol.action.Transaction;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.migrate.v1.protocol.event.Excerpt;
+import coop.tidewater.migrate.v1.protocol.event.SignedHeader;
+import coop.tidewater.migrate.v1.protocol.proof.Evidence;
+import coop.tidewater.migrate.v1.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * What a block did: the evidence that convicted nodes in it, the actions that took positions, in order, and any ruling. It is
+ * enough to reach the block's state without checking a signature, and to rebuild any of its receipts. It holds no post's text.
+ */
+public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<Ruling> ruling) {
+    /** What one position holds. */
+    public record Leaf(Transaction transaction, Outcome outcome) {
+    }
+
+    public record Entry(Action action, Outcome outcome) {
+        /** What it paid in bulk. Each takes a position, after the action's own. */
+        public List<Payment> payments() {
+            return outcome.succeeded() && action.operation() instanceof Operation.PayBatch batch
+                    ? IntStream.range(0, batch.payments())
+                            .mapToObj(place -> batch.payment(action.signer(), place))
+                            .toList()
+                    : List.of();
+        }
+
+        static Entry decode(Decoder in) {
+            return new Entry(Action.decode(in), Outcome.decode(in));
+        }
+
+        void encode(Encoder out) {
+            outcome.encode(out.bytes(action.bareBytes()));
+        }
+    }
+
+
+    public static BlockBody of(Block block) {
+        return Decoder.whole(block.body(), BlockBody::decode);
+    }
+
+    /**
+     * An event's hash does not cover its signature, and a forger can sign one event in many ways. Honest nodes may so
+     * hold different proofs of one forgery, and must still make the same header: that signature is hashed as zeros.
+     */
+    public static Hash hashOf(byte[] body) {
+        var in = new Decoder(body);
+        List<Evidence> evidence = decodeEvidence(in);
+        if (evidence.isEmpty()) {
+            return Hash.of(body);
+        }
+        return Hash.of(new Encoder(body.length)
+                .list(evidence, (lie, out) -> unsigned(lie).encode(out))
+                .raw(body, in.position(), in.remaining()));
+    }
+
+    private static Evidence unsigned(Evidence lie) {
+        return lie instanceof Evidence.Forgery(SignedHeader event, Excerpt excerpt)
+                ? new Evidence.Forgery(
+                        new SignedHeader(event.header(), Signature.of(new byte[Signature.BYTES])), excerpt)
+                : lie;
+    }
+
+    static List<Evidence> decodeEvidence(Decoder in) {
+        return in.list(Roster.MAX_SEATS, Evidence::decode);
+    }
+
+    /** One for each of the block's positions, in order. */
+    public List<Leaf> leaves() {
+        var leaves = new ArrayList<Leaf>(entries.size() + 1);
+        for (Entry entry : entries) {
+            leaves.add(new Leaf(entry.action(), entry.outcome()));
+            entry.payments().forEach(payment -> leaves.add(new Leaf(payment, Outcome.DONE)));
+        }
+        ruling.ifPresent(made -> leaves.add(new Leaf(made, Outcome.DONE)));
+        return leaves;
+    }
+
+
+    public byte[] bytes() {
+        var out = new Encoder(entries.stream()
+                        .mapToInt(entry -> entry.action().bareBytes().length + 8)
+                        .sum()
+                + 8);
+        encode(out);
+        return out.toBytes();
+    }
+
+    public static BlockBody decode(Decoder in) {
+        return new BlockBody(
+                decodeEvidence(in),
+                in.list(Integer.MAX_VALUE, Entry::decode),
+                in.flag() ? Optional.of(Ruling.decode(in)) : Optional.empty());
+    }
+
+    public void encode(Encoder out) {
+        out.list(evidence, Evidence::encode).list(entries, Entry::encode).flag(ruling.isPresent());
+        ruling.ifPresent(made -> out.raw(made.bytes()));
+    }
+}

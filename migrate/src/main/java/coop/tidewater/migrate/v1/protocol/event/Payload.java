@@ -1,0 +1,94 @@
+package coop.tidewater.migrate.v1.protocol.event;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** What an event carries: {@link Item}s, kept as the one array of bytes in which they travel. */
+public final class Payload {
+    public static final int MAX_BYTES = 1 << 20;
+
+    private final byte[] bytes;
+    private final int count;
+    private final Hash hash;
+
+    private Payload(byte[] bytes, int count) {
+        this.bytes = bytes;
+        this.count = count;
+        this.hash = treeOver(bytes).root();
+    }
+
+    /**
+     * Each item is a leaf, and a post in its bare form, so that evidence can show one without any text, which may be erased one day. An item that is shorter than
+     * a signature is a forgery itself. All after it are one leaf, or a few bytes could cost any number of hashes.
+     */
+    private static MerkleTree treeOver(byte[] bytes) {
+        var leaves = new ArrayList<Hash>();
+        boolean isSound = true;
+        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+            int start = in.position();
+            int length = isSound ? in.varint(bytes.length) : in.remaining();
+            int offset = in.skip(length);
+            Optional<Item> post = isSound ? PostItem.bare(bytes, offset, length) : Optional.empty();
+            leaves.add(post.map(Excerpt::leafOfPost)
+                    .orElseGet(() -> Merkle.leafHash(bytes, start, offset + length - start)));
+            isSound = length >= Signature.BYTES;
+        }
+        return MerkleTree.of(leaves);
+    }
+
+    /** @param index of the first forged item, or of one before it */
+    public Excerpt excerpt(int index) {
+        MerkleTree tree = treeOver(bytes);
+        var in = new Decoder(bytes);
+        for (int before = 0; before < index; before++) {
+            in.skip(in.varint(Item.MAX_BYTES));
+        }
+        Item item = Item.decode(in);
+        Optional<Item> post = PostItem.bare(item.bytes(), 0, item.bytes().length);
+        return new Excerpt(index, tree.size(), tree.path(index), post.isPresent(), post.orElse(item));
+    }
+
+
+    public static Payload decode(Decoder in) {
+        byte[] bytes = in.bytes(MAX_BYTES);
+        int count = 0;
+        for (var items = new Decoder(bytes); items.remaining() > 0; count++) {
+            items.skip(items.varint(Item.MAX_BYTES));
+        }
+        return new Payload(bytes, count);
+    }
+
+    public void encode(Encoder out) {
+        out.bytes(bytes);
+    }
+
+    /** Copies the items out, afresh at each call. */
+    public List<Item> items() {
+        var items = new ArrayList<Item>(count);
+        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+            items.add(Item.decode(in));
+        }
+        return items;
+    }
+
+
+    public int count() {
+        return count;
+    }
+
+
+    public int sizeBytes() {
+        return bytes.length;
+    }
+
+    public Hash hash() {
+        return hash;
+    }
+}

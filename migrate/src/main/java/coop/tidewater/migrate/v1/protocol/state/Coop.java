@@ -1,0 +1,67 @@
+package coop.tidewater.migrate.v1.protocol.state;
+
+import coop.tidewater.migrate.v1.protocol.quota.Budget;
+import coop.tidewater.migrate.v1.protocol.quota.Quota;
+import coop.tidewater.migrate.v1.protocol.quota.Unarchived;
+import coop.tidewater.migrate.v1.protocol.quota.Usage;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/** What a co-op may consume, and what its accounts have consumed. Its number is the id of its seat. */
+public record Coop(Budget budget, Usage usage, Unarchived unarchived, Heaviest heaviest) implements StateRecord {
+    public static final Coop NEW =
+            new Coop(Budget.BASE, Usage.NONE, Unarchived.NONE, new Heaviest(0, Quota.MEMORY, 0, 0));
+
+    /**
+     * The account that has lately come nearest to one of its own limits, so that a steward can see whom to talk to. It
+     * decides nothing, and names nobody while {@code percent} is 0.
+     */
+    public record Heaviest(long account, Quota quota, long percent, long timeMillis) {
+        private static final long REMEMBERED_MILLIS = 24 * 3600_000;
+
+        public boolean yieldsTo(long otherPercent, long nowMillis) {
+            return otherPercent > percent || nowMillis - timeMillis > REMEMBERED_MILLIS;
+        }
+    }
+
+    /** Whether it has any account. The array has a record for every id up to the highest. */
+    public boolean exists() {
+        return usage.of(Quota.MEMORY) > 0;
+    }
+
+    public Usage usageAt(long timeMillis) {
+        return usage.at(timeMillis, budget::ofCoop);
+    }
+
+
+    public Coop withBudget(Budget changed) {
+        return new Coop(changed, usage, unarchived, heaviest);
+    }
+
+    public Coop withUsage(Usage changed) {
+        return new Coop(budget, changed, unarchived, heaviest);
+    }
+
+    public Coop withUnarchived(Unarchived changed) {
+        return new Coop(budget, usage, changed, heaviest);
+    }
+
+    public static Coop decode(Decoder in) {
+        return new Coop(
+                Budget.decode(in),
+                Usage.decode(in),
+                Unarchived.decode(in),
+                new Heaviest(in.varint(), in.choice(Quota.values()), in.varint(), in.varint()));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+        budget.encode(out);
+        usage.encode(out);
+        unarchived.encode(out);
+        out.varint(heaviest.account)
+                .choice(heaviest.quota)
+                .varint(heaviest.percent)
+                .varint(heaviest.timeMillis);
+    }
+}

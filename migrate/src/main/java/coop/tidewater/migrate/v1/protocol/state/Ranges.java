@@ -1,0 +1,112 @@
+package coop.tidewater.migrate.v1.protocol.state;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
+
+/** A small set of numbers, kept as ranges that do not touch. It never changes. */
+final class Ranges {
+    static final Ranges NONE = new Ranges(new long[0]);
+
+    /** Strictly ascending: each range's first number, then the number after its last. */
+    private final long[] edges;
+
+    private Ranges(long[] edges) {
+        this.edges = edges;
+    }
+
+    int count() {
+        return edges.length / 2;
+    }
+
+    /** The number after the highest; there must be one. */
+    long end() {
+        return edges[edges.length - 1];
+    }
+
+    boolean contains(long number) {
+        return edgesUpTo(number) % 2 == 1;
+    }
+
+    /** Whether adding this number would make one more range. */
+    boolean isApartFrom(long number) {
+        return !contains(number - 1) && !contains(number + 1);
+    }
+
+    /** The number must not be in the set yet. */
+    Ranges with(long number) {
+        if (edges.length > 0 && number == end()) {
+            long[] longer = edges.clone(); // By far the commonest case.
+            longer[longer.length - 1]++;
+            return new Ranges(longer);
+        }
+        int at = edgesUpTo(number);
+        return head(at).join(new long[] {number, number + 1}).join(Arrays.copyOfRange(edges, at, edges.length));
+    }
+
+    /** All of {@code higher} must lie above all of these. */
+    Ranges followedBy(Ranges higher) {
+        return join(higher.edges);
+    }
+
+    Ranges lowest(int count) {
+        return head(2 * count);
+    }
+
+    Ranges withoutLowest(int count) {
+        return new Ranges(Arrays.copyOfRange(edges, 2 * count, edges.length));
+    }
+
+    private Ranges head(int edgeCount) {
+        return new Ranges(Arrays.copyOf(edges, edgeCount));
+    }
+
+    private Ranges join(long[] higher) {
+        int shared = edges.length > 0 && higher.length > 0 && end() == higher[0] ? 1 : 0;
+        long[] joined = Arrays.copyOf(edges, edges.length + higher.length - 2 * shared);
+        System.arraycopy(higher, shared, joined, edges.length - shared, higher.length - shared);
+        return new Ranges(joined);
+    }
+
+    private int edgesUpTo(long number) {
+        int found = Arrays.binarySearch(edges, number);
+        return found >= 0 ? found + 1 : -found - 1;
+    }
+
+    static Ranges decode(Decoder in, long base, int maxCount) {
+        var edges = new long[2 * in.varint(maxCount)];
+        long edge = base;
+        for (int i = 0; i < edges.length; i++) {
+            long step = in.varint();
+            edge += step;
+            require((step > 0 || i == 0) && edge >= 0, "used numbers are not ascending ranges");
+            edges[i] = edge;
+        }
+        return new Ranges(edges);
+    }
+
+    /** Each edge is written as its distance from the one before, and the first as its distance from {@code base}. */
+    void encode(Encoder out, long base) {
+        out.varint(count());
+        for (int i = 0; i < edges.length; i++) {
+            out.varint(edges[i] - (i == 0 ? base : edges[i - 1]));
+        }
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Ranges ranges && Arrays.equals(edges, ranges.edges);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(edges);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(edges);
+    }
+}

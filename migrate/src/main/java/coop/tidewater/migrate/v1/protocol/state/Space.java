@@ -1,0 +1,89 @@
+package coop.tidewater.migrate.v1.protocol.state;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A group. Who is in it is kept in the members' accounts; its posts are a chain that runs back from the newest.
+ *
+ * @param open whether anyone may join without an invitation
+ * @param members how many are in it, moderators and admins included
+ * @param newestPost a post's number, or {@link Post#NONE}
+ * @param listings oldest first
+ */
+public record Space(
+        String name, boolean open, long members, long admins, long posts, long newestPost, List<Listing> listings)
+        implements StateRecord {
+    public static final int MAX_NAME_BYTES = 100;
+    /** Every block with a post to the space hashes them all. */
+    public static final int MAX_LISTINGS = 512;
+
+    public static Space empty(String name, boolean open) {
+        requireName(name);
+        return new Space(name, open, 0, 0, 0, Post.NONE, List.of());
+    }
+
+    public static void requireName(String name) {
+        require(
+                name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES,
+                "a space's name is longer than " + MAX_NAME_BYTES + " bytes");
+    }
+
+    /** The space after someone's role in it has changed. */
+    public Space withRoleChange(Optional<Role> before, Optional<Role> after) {
+        long newMembers = members - countAsMember(before) + countAsMember(after);
+        long newAdmins = admins - countAsAdmin(before) + countAsAdmin(after);
+        return new Space(name, open, newMembers, newAdmins, posts, newestPost, listings);
+    }
+
+    private static int countAsMember(Optional<Role> role) {
+        return role.filter(Role::isInSpace).isPresent() ? 1 : 0;
+    }
+
+    private static int countAsAdmin(Optional<Role> role) {
+        return role.equals(Optional.of(Role.ADMIN)) ? 1 : 0;
+    }
+
+    public Space withPost(long post) {
+        return new Space(name, open, members, admins, posts + 1, post, listings);
+    }
+
+    public Optional<Listing> listingOf(long account) {
+        return listings.stream().filter(listing -> listing.account() == account).findFirst();
+    }
+
+    public Space withListing(long account, Optional<Listing> listing) {
+        Stream<Listing> others = listings.stream().filter(other -> other.account() != account);
+        return new Space(
+                name,
+                open,
+                members,
+                admins,
+                posts,
+                newestPost,
+                Stream.concat(others, listing.stream()).toList());
+    }
+
+    public static Space decode(Decoder in) {
+        return new Space(
+                in.text(MAX_NAME_BYTES),
+                in.flag(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint() - 1,
+                in.list(MAX_LISTINGS, Listing::decode));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+        out.text(name).flag(open).varint(members).varint(admins).varint(posts).varint(newestPost + 1);
+        out.list(listings, Listing::encode);
+    }
+}

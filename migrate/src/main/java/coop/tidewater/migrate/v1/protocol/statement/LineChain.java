@@ -1,0 +1,44 @@
+package coop.tidewater.migrate.v1.protocol.statement;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/**
+ * The end of a hash chain over all of an account's lines. The account's record holds it, so whoever has proved the record can
+ * check every line back to the first, and knows that there are no others.
+ *
+ * @param position of the last line; 0 if there is none
+ */
+public record LineChain(long position, Hash head) {
+    public static final LineChain EMPTY = new LineChain(0, Hash.ZERO);
+
+    public boolean isEmpty() {
+        return position == 0;
+    }
+
+    /** Appends the line's encoding to {@code lines}, and gives the chain that ends with it. */
+    public LineChain extend(StatementLine line, Encoder lines) {
+        int start = lines.size();
+        line.encode(lines, position);
+        return then(line.position(), lines.buffer(), start, lines.size());
+    }
+
+    LineChain then(long linePosition, byte[] lines, int start, int end) {
+        var link = new Encoder(Hash.BYTES + end - start);
+        head.encode(link);
+        return new LineChain(linePosition, Hash.of(link.raw(lines, start, end - start)));
+    }
+
+    public static LineChain decode(Decoder in) {
+        long position = in.varint();
+        return position == 0 ? EMPTY : new LineChain(position, Hash.decode(in));
+    }
+
+    public void encode(Encoder out) {
+        out.varint(position);
+        if (!isEmpty()) {
+            head.encode(out);
+        }
+    }
+}

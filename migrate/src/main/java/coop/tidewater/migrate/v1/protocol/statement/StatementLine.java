@@ -1,0 +1,93 @@
+package coop.tidewater.migrate.v1.protocol.statement;
+
+
+import coop.tidewater.migrate.v1.protocol.action.Action;
+import coop.tidewater.migrate.v1.protocol.action.Operation;
+import coop.tidewater.migrate.v1.protocol.action.Verdict;
+import coop.tidewater.migrate.v1.protocol.block.BlockBody;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/**
+ * What one position means for one account: an action that it signed, credits that came or went, or both.
+ *
+ * @param number of the action, or {@link #NOT_SIGNED} if it is not this account's, and then the verdict is <em>done</em>
+ * @param counterparty who paid or was to be paid; for issued credits, the operator who enacted them
+ */
+public record StatementLine(
+        long position,
+        long timeMillis,
+        long number,
+        Verdict verdict,
+        Flow flow,
+        long counterparty,
+        long amount,
+        String reference) {
+    public static final long NOT_SIGNED = -1;
+
+
+    /** Encoded by its place in this list. */
+    public enum Flow {
+        /** It is not about this account's credits, and has no counterparty, amount or reference. */
+        NONE,
+        PAID,
+        RECEIVED,
+        ISSUED,
+        /** A payment that was refused, or one from the account to itself. */
+        UNMOVED
+    }
+
+    /** Names each account that has a line for this position, once. */
+    public static void forEachParty(BlockBody.Leaf leaf, LongConsumer party) {
+        long signer = signerOf(leaf);
+        if (signer != NOT_SIGNED) {
+            party.accept(signer);
+        }
+        Optional<Operation.Credit> moved = leaf.transaction().credit();
+        if (moved.isPresent() && leaf.outcome().succeeded()) {
+            Operation.Credit credit = moved.get();
+            if (!credit.isIssued() && credit.payer() != signer) {
+                party.accept(credit.payer());
+            }
+            if (credit.recipient() != signer && credit.recipient() != credit.payer()) {
+                party.accept(credit.recipient());
+            }
+        }
+    }
+
+    /** The line of one of the position's {@linkplain #forEachParty parties}. */
+    public static StatementLine of(long account, BlockBody.Leaf leaf, long position, long timeMillis) {
+        long signer = signerOf(leaf);
+        long number = signer == account ? ((Action) leaf.transaction()).number() : NOT_SIGNED;
+        Verdict verdict = leaf.outcome().verdict();
+        Operation.Credit credit = leaf.transaction().credit().orElse(null);
+        if (credit == null || (account != credit.payer() && account != credit.recipient())) {
+            return new StatementLine(position, timeMillis, number, verdict, Flow.NONE, 0, 0, "");
+        }
+        boolean pays = account == credit.payer();
+        Flow flow = verdict != Verdict.DONE || credit.payer() == credit.recipient()
+                ? Flow.UNMOVED
+                : pays ? Flow.PAID : credit.isIssued() ? Flow.ISSUED : Flow.RECEIVED;
+        long counterparty = pays ? credit.recipient() : credit.isIssued() ? signer : credit.payer();
+        return new StatementLine(
+                position, timeMillis, number, verdict, flow, counterparty, credit.amount(), credit.reference());
+    }
+
+    private static long signerOf(BlockBody.Leaf leaf) {
+        return leaf.transaction() instanceof Action action ? action.signer() : NOT_SIGNED;
+    }
+
+
+
+    public void encode(Encoder out, long previousPosition) {
+        out.varint(position - previousPosition).varint(timeMillis).varint(number + 1);
+        if (number != NOT_SIGNED) {
+            verdict.encode(out);
+        }
+        out.choice(flow);
+        if (flow != Flow.NONE) {
+            out.varint(counterparty).varint(amount).text(reference);
+        }
+    }
+}
