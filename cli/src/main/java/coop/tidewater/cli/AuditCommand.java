@@ -1,17 +1,16 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.migrate.Replayer;
-import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.ledger.Audit;
-import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.migrate.Replayer;
+import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.DataFolder;
@@ -153,7 +152,8 @@ final class AuditCommand implements Task {
     }
 
     private Audit.Report audit(Ledger kept, Optional<Path> foundingState, Path scratch) {
-        Optional<Replayer> founded = foundingState.flatMap(folder -> foundUnlessDamaged(kept.genesis(), folder, scratch));
+        Optional<Replayer> founded =
+                foundingState.flatMap(folder -> foundUnlessDamaged(kept.genesis(), folder, scratch));
         try {
             return Audit.of(kept, founded.map(Audit.Rules.class::cast));
         } finally {

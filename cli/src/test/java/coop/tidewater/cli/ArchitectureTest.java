@@ -51,7 +51,8 @@ class ArchitectureTest {
         var names = new ArrayList<String>();
         for (String module : MODULES) {
             try (Stream<Path> files = Files.walk(Path.of("..", module, "src"))) {
-                files.filter(file -> !file.toString().contains("/migrate/v1/")).map(file -> file.getFileName().toString())
+                files.filter(file -> !file.toString().contains("/migrate/v1/"))
+                        .map(file -> file.getFileName().toString())
                         .filter(name -> name.endsWith(".java") && !name.equals("package-info.java"))
                         .forEach(names::add);
             }
@@ -66,7 +67,8 @@ class ArchitectureTest {
                 .resideInAPackage(FROZEN)
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching("coop[.]tidewater[.](?!migrate[.]v1[.]|protocol[.](crypto|wire)[.]|ledger[.]store[.](RocksStore|StoreException)$).*")
+                .haveNameMatching(
+                        "coop[.]tidewater[.](?!migrate[.]v1[.]|protocol[.](crypto|wire)[.]|ledger[.]store[.](RocksStore|StoreException)$).*")
                 .check(PRODUCT);
         noClasses()
                 .that()

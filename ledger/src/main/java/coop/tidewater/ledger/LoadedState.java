@@ -1,19 +1,16 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.roster.Committee;
-import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.function.Predicate;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
 
 /** A state that is loaded and checked, with the parts that carry it forward. */
@@ -43,7 +40,8 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
     /** For making the next block. In an epoch of an older version, only a snapshot or that version's rules lead on. */
     BlockMaker liveRules() {
         if (isInAnOlderVersion()) {
-            throw new IllegalStateException("this release's rules do not run the blocks of version " + chain.newest().nextRoster().version());
+            throw new IllegalStateException("this release's rules do not run the blocks of version "
+                    + chain.newest().nextRoster().version());
         }
         return chain;
     }
@@ -71,12 +69,18 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
         try {
             return chain.takeCertified(chain.replay(block).header());
         } catch (MalformedException | DivergenceException e) {
-            boolean isAsCertified = block.header().previous().equals(last.hash(archivist.checkpoint().network())) && block.hasItsBody() && signers.certifies(block.certified());
+            boolean isAsCertified = block.header()
+                            .previous()
+                            .equals(last.hash(archivist.checkpoint().network()))
+                    && block.hasItsBody()
+                    && signers.certifies(block.certified());
             throw StoreException.notReplayed(last.height() + 1, isAsCertified, e);
         }
     }
 
     private Optional<Block> nextBlockIn(History history) {
-        return isInAnOlderVersion() ? Optional.empty() : history.block(chain.newest().header().height() + 1);
+        return isInAnOlderVersion()
+                ? Optional.empty()
+                : history.block(chain.newest().header().height() + 1);
     }
 }

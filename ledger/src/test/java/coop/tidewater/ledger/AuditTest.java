@@ -14,14 +14,9 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.block.Certificate;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.crypto.Bls;
-import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -154,14 +149,7 @@ class AuditTest {
 
     private void certify(List<Action> actions) {
         BlockHeader header = town.applyUnchecked(ledger, actions).header();
-        List<BlsSignature> shares = IntStream.range(0, 3)
-                .mapToObj(seat -> Town.blockKey("node", seat)
-                        .sign(ledger.lineage().newest().shareMessage(header)))
-                .toList();
-        ledger.certify(new CertifiedHeader(
-                header,
-                new Certificate(
-                        BitSet.valueOf(new byte[] {7}), Bls.aggregate(shares).orElseThrow())));
+        ledger.certify(Town.signed(ledger.lineage().newest(), header));
     }
 
     private Audit.Report audit() {

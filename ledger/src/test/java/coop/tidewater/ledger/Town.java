@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
@@ -156,6 +157,17 @@ final class Town {
 
     static CertifiedHeader certified(Applied applied) {
         return new CertifiedHeader(applied.header(), CERTIFICATE);
+    }
+
+    /** With a real certificate, by three of the four seats. */
+    static CertifiedHeader signed(Committee committee, BlockHeader header) {
+        List<BlsSignature> shares = IntStream.range(0, 3)
+                .mapToObj(seat -> blockKey("node", seat).sign(committee.shareMessage(header)))
+                .toList();
+        return new CertifiedHeader(
+                header,
+                new Certificate(
+                        BitSet.valueOf(new byte[] {7}), Bls.aggregate(shares).orElseThrow()));
     }
 
     static <T> Optional<T> read(Ledger ledger, Query<T> query) {

@@ -1,12 +1,12 @@
 package coop.tidewater.migrate;
 
+import coop.tidewater.migrate.v1.protocol.Genesis;
+import coop.tidewater.migrate.v1.protocol.block.Block;
+import coop.tidewater.migrate.v1.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import coop.tidewater.migrate.v1.protocol.Genesis;
-import coop.tidewater.migrate.v1.protocol.block.Block;
-import coop.tidewater.migrate.v1.protocol.block.CertifiedHeader;
 
 /** Takes a value from a frozen type to its live twin, or back, through the bytes that they share. */
 final class Recode {

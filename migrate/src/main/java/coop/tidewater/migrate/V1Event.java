@@ -1,13 +1,13 @@
 package coop.tidewater.migrate;
 
+import coop.tidewater.migrate.v1.log.EventCodec;
+import coop.tidewater.migrate.v1.log.EventLimits;
+import coop.tidewater.migrate.v1.protocol.event.Event;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.migrate.v1.log.EventLimits;
-import coop.tidewater.migrate.v1.log.EventCodec;
-import coop.tidewater.migrate.v1.protocol.event.Event;
 
 /** An event that version 1 signed. It can be handed on and {@linkplain V1Ledger#applyDecided ordered offline}, and no more. */
 public final class V1Event {

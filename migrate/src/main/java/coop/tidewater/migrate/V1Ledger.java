@@ -1,25 +1,7 @@
 package coop.tidewater.migrate;
 
-import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.proof.EpochChange;
-import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import coop.tidewater.migrate.v1.hashgraph.OfflineOrder;
 import coop.tidewater.migrate.v1.hashgraph.OrderedRound;
 import coop.tidewater.migrate.v1.ledger.Applied;
@@ -31,6 +13,24 @@ import coop.tidewater.migrate.v1.ledger.Ledger;
 import coop.tidewater.migrate.v1.ledger.store.Batch;
 import coop.tidewater.migrate.v1.ledger.store.Store;
 import coop.tidewater.migrate.v1.ledger.store.Table;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A node's ledger under version 1's rules. When it is closed, its newest certified block is its checkpoint, so the live ledger can open
@@ -141,7 +141,8 @@ public final class V1Ledger implements AutoCloseable {
                 .map(V1Event::frozen)
                 .toList();
         var blocks = new ArrayList<BlockHeader>();
-        for (OrderedRound round : OfflineOrder.of(ofEpoch, network, roster, newest.header().nextRound())) {
+        for (OrderedRound round :
+                OfflineOrder.of(ofEpoch, network, roster, newest.header().nextRound())) {
             if (applied().nextEpoch() > roster.epoch() || stopsAfter.test(applied())) {
                 break;
             }
@@ -187,7 +188,8 @@ public final class V1Ledger implements AutoCloseable {
     private BlockMaker rules() {
         BlockMaker chain = ledger().chain();
         if (chain.newest().nextRoster().version() != Version.FIRST) {
-            throw new IllegalStateException("version 1 has ended with block " + applied().height());
+            throw new IllegalStateException(
+                    "version 1 has ended with block " + applied().height());
         }
         return chain;
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.migrate;
 
+import coop.tidewater.migrate.v1.log.LogReader;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,7 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import coop.tidewater.migrate.v1.log.LogReader;
 
 /**
  * An event log that version 1 wrote. It may be a receipt's only record, so it is only ever read.

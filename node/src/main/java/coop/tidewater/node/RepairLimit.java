@@ -23,8 +23,4 @@ final class RepairLimit {
         }
         return !hasGivenUp;
     }
-
-    boolean isRepeating() {
-        return inARow > 1;
-    }
 }

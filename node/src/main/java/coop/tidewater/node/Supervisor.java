@@ -139,10 +139,8 @@ final class Supervisor implements AutoCloseable {
         if (!(isDamage || failure instanceof DivergenceException) || !repairs.allowsOne(System.nanoTime())) {
             return;
         }
-        // Only certified blocks reach the disk, so a first divergence is mended by forgetting what memory held, unless
-        // a rescue gave them up.
-        boolean distrustsDisk =
-                isDamage || repairs.isRepeating() || (failure instanceof DivergenceException lost && lost.isOnDisk());
+        // Only certified blocks reach the disk, so a divergence says nothing against it, unless a rescue gave them up.
+        boolean distrustsDisk = isDamage || (failure instanceof DivergenceException lost && lost.isOnDisk());
         restartAfter(data -> {
             // A rescue may have ended an epoch short of what this node's log decides, which it would only decide again.
             if (failure instanceof DivergenceException divergence) {

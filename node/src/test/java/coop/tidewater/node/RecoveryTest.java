@@ -274,6 +274,23 @@ class RecoveryTest {
                 .contains("is not the certified one");
     }
 
+    /** As under a release with a changed rule. Its ledger is sound, and may hold history that no peer does. */
+    @Test
+    @Tag("long")
+    void aNodeThatKeepsDivergingKeepsItsLedger() throws Exception {
+        network.start(0, 1, 3);
+        startInProcess(2, altering("apply", arguments -> {
+            var round = (OrderedRound) arguments[1];
+            arguments[1] = new OrderedRound(round.round(), round.timeMillis(), List.of());
+        }));
+
+        while (filesOf(2, "evidence-").size() < RepairLimit.MAX_IN_A_ROW) {
+            payThrough(0);
+        }
+
+        assertThat(filesOf(2, "ledger-damaged")).isEmpty();
+    }
+
     @Test
     void aNodeWhoseWriteFoundNoRoomGoesOnThoughBytesWereFreeAllAlong() throws Exception {
         var failsOnce = new AtomicBoolean();

@@ -14,8 +14,8 @@ class RepairLimitTest {
     void aNodeThatHasRecoveredFromThreeRepairsMendsItselfAgain() {
         assertThat(LongStream.range(0, RepairLimit.MAX_IN_A_ROW)).allMatch(limit::allowsOne);
 
-        assertThat(limit.allowsOne(MUCH_LATER)).isTrue();
-        assertThat(limit.isRepeating()).isFalse();
+        assertThat(LongStream.range(MUCH_LATER, MUCH_LATER + RepairLimit.MAX_IN_A_ROW))
+                .allMatch(limit::allowsOne);
     }
 
     @Test

@@ -30,21 +30,25 @@ public final class StoreException extends RuntimeException {
 
     /** For bytes that have passed their checksums, and so are as some release wrote them. */
     public static StoreException unreadable(MalformedException cause) {
-        return unexplained("the ledger's checksums hold, but this release cannot read it: " + cause.getMessage(), cause);
+        return unexplained(
+                "the ledger's checksums hold, but this release cannot read it: " + cause.getMessage(), cause);
     }
 
     /** For a saved block that does not come out the same when it is run again. If it is as certified, the disk is not at fault. */
     public static StoreException notReplayed(long height, boolean isAsCertified, RuntimeException cause) {
         return isAsCertified
                 ? unexplained(
-                        "block " + height + " is on the disk as the network certified it, but this release does not arrive at it: " + cause.getMessage(),
+                        "block " + height
+                                + " is on the disk as the network certified it, but this release does not arrive at it: "
+                                + cause.getMessage(),
                         cause)
                 : damaged("block " + height + " is not as certified: " + cause.getMessage());
     }
 
     static StoreException unexplained(String what, @Nullable Throwable cause) {
         return new StoreException(
-                what + ". Nothing is lost, and the ledger stays where it is. Start the release that last ran on this folder, and report this",
+                what
+                        + ". Nothing is lost, and the ledger stays where it is. Start the release that last ran on this folder, and report this",
                 cause,
                 false);
     }

@@ -1,8 +1,5 @@
 package coop.tidewater.node.config;
 
-import coop.tidewater.migrate.V1Ledger;
-import coop.tidewater.migrate.V1Log;
-import coop.tidewater.protocol.Genesis;
 import static coop.tidewater.node.config.FlatFolders.delete;
 import static coop.tidewater.node.config.FlatFolders.filesIn;
 import static coop.tidewater.node.config.FlatFolders.renameDurably;
@@ -12,7 +9,10 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import coop.tidewater.ledger.archive.Checksum;
+import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** A node's data, locked against a second process and tied to one seat of one network. */
 public final class DataFolder implements Closeable {
@@ -50,7 +49,8 @@ public final class DataFolder implements Closeable {
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
     private static final String ACCOUNT = "account.txt";
-    private static final Pattern SET_ASIDE = Pattern.compile(DAMAGED_LEDGER + "|" + VERSION_1_EVENTS + "|(events-damaged|evidence)-\\d+");
+    private static final Pattern SET_ASIDE =
+            Pattern.compile(DAMAGED_LEDGER + "|" + VERSION_1_EVENTS + "|(events-damaged|evidence)-\\d+");
 
     /** Closing any channel to a file drops the whole process's lock on it, so a second one must not even be opened. */
     private static final Set<Path> LOCKED_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
@@ -200,8 +200,9 @@ public final class DataFolder implements Closeable {
         if (V1Log.isIn(events())) {
             Path kept = folder.resolve(VERSION_1_EVENTS);
             if (V1Log.isIn(kept)) {
-                throw new SetupException(events() + " and " + kept + " both hold a log of version 1, as if a backup had been"
-                        + " copied over this folder. Restore it into an empty one");
+                throw new SetupException(
+                        events() + " and " + kept + " both hold a log of version 1, as if a backup had been"
+                                + " copied over this folder. Restore it into an empty one");
             }
             raiseVersion(Version.oldest());
             renameDurably(Files.setLastModifiedTime(events(), FileTime.from(Instant.now())), kept);

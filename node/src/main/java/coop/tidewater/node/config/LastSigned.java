@@ -1,9 +1,9 @@
 package coop.tidewater.node.config;
 
-import coop.tidewater.migrate.V1Event;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coop.tidewater.migrate.V1Event;
 import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -116,7 +116,9 @@ public final class LastSigned {
 
     /** The same for a log of version 1. */
     public boolean isCoveredInVersion1By(V1Event logged) {
-        return place != null && !new Place(logged.epoch(), Hash.ZERO, logged.packedSlot()).isBefore(place) && place.identity.equals(Hash.ZERO);
+        return place != null
+                && !new Place(logged.epoch(), Hash.ZERO, logged.packedSlot()).isBefore(place)
+                && place.identity.equals(Hash.ZERO);
     }
 
     /** A crash may have come between the log and this file. The node is about to show that event, so it must count. */

@@ -63,10 +63,6 @@ final class Consensus {
         return taken;
     }
 
-
-
-
-
     private void noteStronglySeen(Vertex seer) {
         long own = seer.event().round();
         for (long round = Math.max(own - 1, rounds.floor()); round <= own; round++) {

@@ -36,11 +36,9 @@ final class Division {
         return earned || atFloor ? lineage.view(event, own, previous, forkNumbers) : null;
     }
 
-
     private boolean endsRound(Sight sight) {
         return sight.stronglySeen().size() >= Rules.supermajorityOf(rosterSize);
     }
-
 
     private Lineage lineage(int creator, long round, List<EventRef> parents) {
         long lowest = Math.max(round - 1, rounds.floor());

@@ -19,7 +19,6 @@ public final class Hashgraph {
     private final Division division;
     private final Consensus consensus;
 
-
     public Hashgraph(int rosterSize, Rules rules, Memo memo, TicketVerifier verifier) {
         if (rosterSize < 1 || rosterSize > Slot.MAX_CREATOR + 1) {
             throw new IllegalArgumentException("a roster cannot have " + rosterSize + " seats");
@@ -66,33 +65,15 @@ public final class Hashgraph {
         return consensus.takeOrdered();
     }
 
-
-
     /** Says that the rounds up to this one are settled, and prunes. It may be far ahead of the events held. */
     public void certifiedThrough(long round) {
         consensus.certifiedThrough(round);
     }
 
-
     /** The lowest round that is held or admitted. */
     public long floor() {
         return rounds.floor();
     }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
     private @Nullable View viewIfRoundIsRight(Event event, Memo.Page page) {
         View recalled = page.recall(event.ref());

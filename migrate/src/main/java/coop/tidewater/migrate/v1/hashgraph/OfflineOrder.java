@@ -21,7 +21,9 @@ public final class OfflineOrder {
      */
     public static List<OrderedRound> of(Collection<Event> events, Hash network, Roster roster, long firstRound) {
         TicketVerifier tickets = (creator, round, ticket) -> Bls.verifies(
-                List.of(roster.seat(creator).blockKey()), DrawTicket.message(network, roster, round), ticket.signature());
+                List.of(roster.seat(creator).blockKey()),
+                DrawTicket.message(network, roster, round),
+                ticket.signature());
         var graph = new Hashgraph(roster.size(), Rules.standard(roster.size()), Memo.NONE, tickets);
         var decided = new ArrayList<OrderedRound>();
         var waiting = new ArrayList<>(events);

@@ -2,9 +2,9 @@ package coop.tidewater.migrate.v1.hashgraph;
 
 import coop.tidewater.migrate.v1.hashgraph.store.Rounds;
 import coop.tidewater.migrate.v1.hashgraph.store.Vertex;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.event.Event;
 import coop.tidewater.migrate.v1.protocol.event.EventRef;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.BitSet;

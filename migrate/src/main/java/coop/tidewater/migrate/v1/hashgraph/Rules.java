@@ -34,7 +34,6 @@ public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges
         draws = Set.copyOf(draws);
     }
 
-
     /**
      * The depth should last a few seconds. With less, a brief lag makes events stale. With more, a node that comes back
      * takes longer to order again, since it needs that many rounds first. Rounds are slower among more nodes.
@@ -44,11 +43,6 @@ public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges
         return new Rules(depth, STANDARD_COIN_PERIOD, STANDARD_DRAWS, Judges.ANY, true);
     }
 
-
-
-
-
-
     boolean isCoinRound(int distance) {
         return distance % coinPeriod == 0;
     }
@@ -56,7 +50,6 @@ public record Rules(int depth, int coinPeriod, Set<Integer> draws, Judges judges
     boolean isDrawRound(int distance) {
         return draws.contains(distance % coinPeriod);
     }
-
 
     /** More than two thirds, so that any two supermajorities share an honest creator. */
     static int supermajorityOf(int rosterSize) {

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v1.ledger;
 
-import java.util.OptionalInt;
 import coop.tidewater.migrate.v1.ledger.lines.BlockLines;
 import coop.tidewater.migrate.v1.ledger.lines.SortedGroups;
 import coop.tidewater.migrate.v1.ledger.rules.LedgerRules;
@@ -11,9 +10,9 @@ import coop.tidewater.migrate.v1.protocol.action.Ruling;
 import coop.tidewater.migrate.v1.protocol.block.Block;
 import coop.tidewater.migrate.v1.protocol.block.BlockBody;
 import coop.tidewater.migrate.v1.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.proof.Evidence;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ForkJoinTask;
 
 /** Turns rounds into blocks, one after the other, and holds each until it is certified. */
@@ -69,7 +69,7 @@ public final class BlockMaker {
             actions.addAll(event.actions());
         }
         extend(Math.max(last.timeMillis(), timeMillis), Hash.of(eventHashes), evidence, actions, OptionalInt.empty());
- return Optional.of(newest);
+        return Optional.of(newest);
     }
 
     /** Ends the epoch. The next has the same seats, and runs that version. */
@@ -103,7 +103,9 @@ public final class BlockMaker {
         BlockBody body = BlockBody.of(block);
         List<Action> actions =
                 body.entries().stream().map(BlockBody.Entry::action).toList();
-        OptionalInt restart = body.ruling().filter(Ruling::isRestart).isPresent() ? OptionalInt.of(versionAfter(block.header())) : OptionalInt.empty();
+        OptionalInt restart = body.ruling().filter(Ruling::isRestart).isPresent()
+                ? OptionalInt.of(versionAfter(block.header()))
+                : OptionalInt.empty();
         extend(block.header().timeMillis(), block.header().eventsHash(), body.evidence(), actions, restart);
         return uncertified.getLast();
     }
@@ -132,7 +134,10 @@ public final class BlockMaker {
                 convicting.add(piece);
             }
         }
-        var body = new BlockBody(convicting, entries, restart.isPresent() ? Optional.of(rules.restart(restart.getAsInt())) : rules.close());
+        var body = new BlockBody(
+                convicting,
+                entries,
+                restart.isPresent() ? Optional.of(rules.restart(restart.getAsInt())) : rules.close());
         Roster nextRoster = state.governance().roster();
 
         List<BlockBody.Leaf> leaves = body.leaves();

@@ -1,13 +1,13 @@
 package coop.tidewater.migrate.v1.ledger;
 
 import coop.tidewater.migrate.v1.protocol.action.Action;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.event.Event;
 import coop.tidewater.migrate.v1.protocol.event.ForkProof;
 import coop.tidewater.migrate.v1.protocol.event.Item;
 import coop.tidewater.migrate.v1.protocol.proof.CheckedItem;
 import coop.tidewater.migrate.v1.protocol.proof.Evidence;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
+import coop.tidewater.protocol.crypto.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -1,13 +1,13 @@
 package coop.tidewater.migrate.v1.ledger;
 
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.v1.ledger.store.Run;
 import coop.tidewater.migrate.v1.ledger.store.Store;
-import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.v1.ledger.store.Table;
 import coop.tidewater.migrate.v1.protocol.Genesis;
 import coop.tidewater.migrate.v1.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.proof.Anchor;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 
 /**
@@ -39,7 +39,6 @@ public record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCou
     Checkpoint next(Anchor block, long posts) {
         return new Checkpoint(network, ordinal + 1, block, posts, restoredMillis);
     }
-
 
     private static Checkpoint decode(Decoder in) {
         return new Checkpoint(Hash.decode(in), in.varint(), Anchor.decode(in), in.varint(), in.varint());

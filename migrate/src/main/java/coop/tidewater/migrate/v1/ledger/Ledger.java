@@ -1,7 +1,5 @@
 package coop.tidewater.migrate.v1.ledger;
 
-import coop.tidewater.migrate.v1.protocol.state.Governance;
-import coop.tidewater.migrate.v1.protocol.Version;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.v1.ledger.lines.OpenVolume;
 import coop.tidewater.migrate.v1.ledger.state.NotHeldException;
@@ -11,6 +9,7 @@ import coop.tidewater.migrate.v1.ledger.store.Run;
 import coop.tidewater.migrate.v1.ledger.store.Store;
 import coop.tidewater.migrate.v1.ledger.store.Table;
 import coop.tidewater.migrate.v1.protocol.Genesis;
+import coop.tidewater.migrate.v1.protocol.Version;
 import coop.tidewater.migrate.v1.protocol.block.Block;
 import coop.tidewater.migrate.v1.protocol.block.BlockBody;
 import coop.tidewater.migrate.v1.protocol.block.BlockHeader;
@@ -18,6 +17,7 @@ import coop.tidewater.migrate.v1.protocol.block.CertifiedHeader;
 import coop.tidewater.migrate.v1.protocol.proof.Anchor;
 import coop.tidewater.migrate.v1.protocol.proof.EpochChange;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
+import coop.tidewater.migrate.v1.protocol.state.Governance;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
 
@@ -74,11 +74,13 @@ public final class Ledger {
         for (var next = nextBlockIn(history); next.isPresent(); next = nextBlockIn(history)) {
             Block block = next.get();
             Roster roster = chain.newest().nextRoster();
-            boolean follows = block.header().previous().equals(certified().header().hash(genesis.hash()));
+            boolean follows =
+                    block.header().previous().equals(certified().header().hash(genesis.hash()));
             try {
                 chain.replay(block);
             } catch (MalformedException | Divergence e) {
-                throw StoreException.notReplayed(block.header().height(), follows && block.holds(genesis.hash(), roster), e);
+                throw StoreException.notReplayed(
+                        block.header().height(), follows && block.holds(genesis.hash(), roster), e);
             }
             publish(block.certified(), chain.takeCertified(block.header()), new Batch());
         }
@@ -120,7 +122,7 @@ public final class Ledger {
             History.save(new EpochChange(block, link.applied().nextRoster()), withBlock);
         }
         state.certifyOldest(Anchor.of(block), withBlock, sinceCheckpoint);
-store.write(withBlock);
+        store.write(withBlock);
         if (sinceCheckpoint.sizeBytes() + blockBytesSinceCheckpoint >= BYTES_PER_CHECKPOINT) {
             checkpoint();
         }

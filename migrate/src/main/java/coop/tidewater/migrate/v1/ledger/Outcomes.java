@@ -53,9 +53,7 @@ public final class Outcomes {
         return outcomes[index];
     }
 
-
     List<Hash> subtreeRoots(int level) {
         return tree.subtreeRoots(level);
     }
-
 }

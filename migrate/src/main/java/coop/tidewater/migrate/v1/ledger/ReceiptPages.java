@@ -23,8 +23,6 @@ final class ReceiptPages {
     /** Enough for the guide and the pages of the longest block. */
     private static final int KEYS_PER_BLOCK = 1 << 20;
 
-
-
     static void save(long height, Outcomes outcomes, int bodyBytes, Batch batch) {
         if (outcomes.size() == 0 || Math.max(outcomes.size(), Toll.actionsIn(bodyBytes)) <= PAGE_ACTIONS) {
             return;
@@ -50,10 +48,6 @@ final class ReceiptPages {
         }
     }
 
-
-
-
-
     /** Not of the bytes that the {@link ReceiptIndex} has matched already. */
     static short markOf(Hash id) {
         return (short) id.third();
@@ -66,5 +60,4 @@ final class ReceiptPages {
     private static long keyOf(long height, int page) {
         return firstKeyOf(height) + 1 + page;
     }
-
 }

@@ -9,5 +9,4 @@ public interface Toll {
     static int actionsIn(int bodyBytes) {
         return bodyBytes / USUAL_ACTION_BYTES;
     }
-
 }

@@ -1,12 +1,12 @@
 package coop.tidewater.migrate.v1.log;
 
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.migrate.v1.protocol.event.DrawTicket;
 import coop.tidewater.migrate.v1.protocol.event.Event;
 import coop.tidewater.migrate.v1.protocol.event.EventRef;
 import coop.tidewater.migrate.v1.protocol.event.Payload;
 import coop.tidewater.migrate.v1.protocol.event.Slot;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +19,7 @@ import java.util.Optional;
 final class Dictionary {
     private static final int SPELLED_OUT = 0;
 
-
-
     private final List<EventRef> mentioned = new ArrayList<>();
-
-
 
     Event read(Decoder in, Hash network) {
         long epoch = in.varint();
@@ -38,7 +34,6 @@ final class Dictionary {
         return event;
     }
 
-
     private EventRef readParent(Decoder in) {
         int distance = in.varint(mentioned.size());
         return distance == SPELLED_OUT ? mention(EventRef.decode(in)) : mentioned.get(mentioned.size() - distance);
@@ -48,5 +43,4 @@ final class Dictionary {
         mentioned.add(ref);
         return ref;
     }
-
 }

@@ -37,7 +37,6 @@ final class Frames {
                 .array();
     }
 
-
     static Contents read(byte[] bytes) {
         ByteBuffer file = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_BYTES || !file.slice(0, HEADER_BYTES).equals(expectedHeader(file))) {

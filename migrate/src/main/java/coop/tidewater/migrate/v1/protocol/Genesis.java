@@ -3,9 +3,9 @@ package coop.tidewater.migrate.v1.protocol;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.migrate.v1.protocol.block.BlockHeader;
+import coop.tidewater.migrate.v1.protocol.roster.Roster;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
-import coop.tidewater.migrate.v1.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.charset.StandardCharsets;
@@ -24,8 +24,7 @@ public final class Genesis {
      * @param gatherMillis how long the first conviction waits for others
      * @param intervalMillis the least time between two batches
      */
-    public record Discipline(boolean suspends, long gatherMillis, long intervalMillis) {
-    }
+    public record Discipline(boolean suspends, long gatherMillis, long intervalMillis) {}
 
     private final String name;
     private final Roster roster;
@@ -52,13 +51,9 @@ public final class Genesis {
         return hash;
     }
 
-
-
-
     public Discipline discipline() {
         return discipline;
     }
-
 
     /** The genesis as the block at height 0, which needs no certificate. */
     public BlockHeader header() {
@@ -76,8 +71,6 @@ public final class Genesis {
                 Hash.ZERO,
                 Optional.empty());
     }
-
-
 
     public static Genesis decode(Decoder in) {
         return new Genesis(

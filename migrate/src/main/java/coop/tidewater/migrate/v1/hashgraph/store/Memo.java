@@ -2,8 +2,8 @@ package coop.tidewater.migrate.v1.hashgraph.store;
 
 import coop.tidewater.migrate.v1.hashgraph.view.ForkNumbers;
 import coop.tidewater.migrate.v1.hashgraph.view.View;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.event.EventRef;
+import coop.tidewater.protocol.crypto.Hash;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +27,6 @@ public final class Memo {
     private record PageKey(long epoch, int rosterSize, long round) {}
 
     private record SequenceKey(Enum<?> rule, List<Hash> verdicts) {}
-
 
     private Memo(boolean remembers) {
         this.remembers = remembers;

@@ -1,10 +1,10 @@
 package coop.tidewater.migrate.v1.hashgraph.store;
 
 import coop.tidewater.migrate.v1.hashgraph.view.Witnesses;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.event.Event;
 import coop.tidewater.migrate.v1.protocol.event.EventRef;
 import coop.tidewater.migrate.v1.protocol.event.Slot;
+import coop.tidewater.protocol.crypto.Hash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,7 +67,6 @@ public final class Round {
         }
     }
 
-
     public List<Vertex> witnesses() {
         return witnesses;
     }
@@ -85,12 +84,10 @@ public final class Round {
         return endorsements;
     }
 
-
     public void decide(List<Vertex> judges, Hash verdict) {
         this.judges = judges;
         this.verdict = verdict;
     }
-
 
     public void setDecidedLate(boolean late) {
         wasDecidedLate = late;
@@ -124,7 +121,6 @@ public final class Round {
         int cell = cellOf(packedSlot);
         return cell < firstRefs.length ? firstRefs[cell] : null;
     }
-
 
     @Nullable
     Vertex find(EventRef ref) {

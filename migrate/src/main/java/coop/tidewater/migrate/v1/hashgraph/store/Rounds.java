@@ -1,9 +1,9 @@
 package coop.tidewater.migrate.v1.hashgraph.store;
 
 import coop.tidewater.migrate.v1.hashgraph.view.View;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.event.Event;
 import coop.tidewater.migrate.v1.protocol.event.EventRef;
+import coop.tidewater.protocol.crypto.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -47,7 +47,6 @@ public final class Rounds {
         Round round = find(ref.round());
         return round != null && round.holds(ref);
     }
-
 
     /** Takes an event of a held round or of the next, with the {@linkplain #pageOf page} that its view was made on. */
     public Vertex add(Event event, View view, Memo.Page page) {

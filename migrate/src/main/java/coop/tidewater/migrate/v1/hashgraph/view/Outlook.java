@@ -37,7 +37,6 @@ public final class Outlook {
         return new Sight(sets.part(at, wordsPerSet), sets.part(at + wordsPerSet, wordsPerSet));
     }
 
-
     public Sight previous() {
         return of(round - 1);
     }

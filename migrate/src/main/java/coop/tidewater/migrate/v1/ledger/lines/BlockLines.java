@@ -38,8 +38,6 @@ public final class BlockLines {
         Arrays.sort(lines);
     }
 
-
-
     /** Any thread may call this. */
     public Slice sliceFrom(long firstAccount) {
         int found = Arrays.binarySearch(lines, firstAccount << Integer.SIZE);

@@ -28,7 +28,6 @@ public record LineGroup(long account, int count, Numbers signed, LinePage page) 
                     : until == 0 ? other : new Numbers(Math.min(from, other.from), Math.max(until, other.until));
         }
 
-
         static Numbers decode(Decoder in) {
             long length = in.varint();
             long from = length == 0 ? 0 : in.varint();

@@ -12,10 +12,6 @@ public record LineSheet(byte[] bytes) implements SortedGroups {
         MalformedException.require(bytes.length <= 4 * FULL_BYTES, "a sheet of lines is too long");
     }
 
-
-
-
-
     @Override
     public Iterator<LineGroup> groups() {
         var in = new Decoder(bytes);

@@ -23,22 +23,15 @@ public record SheetDirectory(List<Entry> entries, IntFunction<SortedGroups> part
      */
     public record Entry(long account, long after, LineGroup.Numbers signed, int bytes) {
 
-
         private void encode(Encoder out) {
             signed.encode(out.varint(account).varint(after));
             out.varint(bytes);
         }
     }
 
-
     public static byte[] encode(List<Entry> entries) {
         return new Encoder().list(entries, Entry::encode).toBytes();
     }
-
-
-
-
-
 
     @Override
     public Iterator<LineGroup> groups() {

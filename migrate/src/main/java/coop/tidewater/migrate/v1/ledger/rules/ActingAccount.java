@@ -1,7 +1,7 @@
 package coop.tidewater.migrate.v1.ledger.rules;
 
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.migrate.v1.protocol.state.Account;
+import coop.tidewater.protocol.crypto.PublicKey;
 
 /** The account that an action acts for, as it was just before, and the key that signed. */
 record ActingAccount(long number, Account account, PublicKey key) {}

@@ -110,8 +110,6 @@ public final class Charge {
                 - (heldBytes <= MODEST_MEMORY_BYTES ? 0 : budget.memory().keptBytes());
     }
 
-
-
     /** The allowance that pays for the action in the order; empty if it takes no position. */
     Optional<Quota> allowance() {
         Optional<Quota> usual = Optional.of(Prices.allowanceFor(action.operation()));

@@ -9,7 +9,6 @@ import coop.tidewater.migrate.v1.protocol.action.Outcome;
 import coop.tidewater.migrate.v1.protocol.action.Ruling;
 import coop.tidewater.migrate.v1.protocol.action.Standing;
 import coop.tidewater.migrate.v1.protocol.action.Verdict;
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.migrate.v1.protocol.proof.Evidence;
 import coop.tidewater.migrate.v1.protocol.quota.Quota;
 import coop.tidewater.migrate.v1.protocol.state.Account;
@@ -17,6 +16,7 @@ import coop.tidewater.migrate.v1.protocol.state.Change;
 import coop.tidewater.migrate.v1.protocol.state.NumberedAccount;
 import coop.tidewater.migrate.v1.protocol.state.Reach;
 import coop.tidewater.migrate.v1.protocol.state.Role;
+import coop.tidewater.protocol.crypto.PublicKey;
 import java.util.Optional;
 
 /**

@@ -3,11 +3,11 @@ package coop.tidewater.migrate.v1.ledger.rules;
 import coop.tidewater.migrate.v1.protocol.action.Operation;
 import coop.tidewater.migrate.v1.protocol.action.Outcome;
 import coop.tidewater.migrate.v1.protocol.action.Verdict;
-import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.migrate.v1.protocol.state.Erasures;
 import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.migrate.v1.protocol.state.Reach;
 import coop.tidewater.migrate.v1.protocol.state.Space;
+import coop.tidewater.protocol.crypto.Merkle;
 import java.util.Optional;
 
 /** Posting, and erasing. */

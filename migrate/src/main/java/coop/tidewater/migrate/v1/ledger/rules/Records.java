@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v1.ledger.rules;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.state.Account;
 import coop.tidewater.migrate.v1.protocol.state.Coop;
 import coop.tidewater.migrate.v1.protocol.state.Erasures;
@@ -9,6 +8,7 @@ import coop.tidewater.migrate.v1.protocol.state.NumberPage;
 import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.migrate.v1.protocol.state.RunRecord;
 import coop.tidewater.migrate.v1.protocol.state.Space;
+import coop.tidewater.protocol.crypto.Hash;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 

@@ -40,6 +40,4 @@ record DroppedVolumes(List<byte[]> groups, int size) {
     int fullGroups() {
         return size / GROUP_VOLUMES;
     }
-
-
 }

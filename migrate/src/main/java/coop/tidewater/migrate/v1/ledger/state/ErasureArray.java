@@ -1,18 +1,18 @@
 package coop.tidewater.migrate.v1.ledger.state;
 
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.v1.ledger.rules.Records;
 import coop.tidewater.migrate.v1.ledger.store.Run;
 import coop.tidewater.migrate.v1.ledger.store.Store;
-import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.v1.ledger.store.Table;
 import coop.tidewater.migrate.v1.ledger.tree.DenseTree;
 import coop.tidewater.migrate.v1.ledger.tree.Nodes;
 import coop.tidewater.migrate.v1.ledger.tree.TrailingTree;
+import coop.tidewater.migrate.v1.protocol.state.Erasures;
+import coop.tidewater.migrate.v1.protocol.state.StateSummary;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.MerkleTree;
-import coop.tidewater.migrate.v1.protocol.state.Erasures;
-import coop.tidewater.migrate.v1.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +56,6 @@ final class ErasureArray implements Records.Array<Erasures> {
                     records,
                     MerkleTree.of(records.stream().map(Merkle::leafHash).toList()));
         }
-
     }
 
     private record Changes(Run records, NavigableMap<Long, byte[]> erasing, long count) {}
@@ -188,8 +187,6 @@ final class ErasureArray implements Records.Array<Erasures> {
         return new StateSummary.Extent(certifiedCount, tree.certified().root());
     }
 
-
-
     private static Lookup lookUp(
             long number, long count, DenseTree groups, Stream<NavigableMap<Long, byte[]>> layersOldestFirst) {
         long first = number - number % GROUP_RECORDS;
@@ -198,7 +195,6 @@ final class ErasureArray implements Records.Array<Erasures> {
         layersOldestFirst.forEachOrdered(layer -> newer.putAll(layer.subMap(first, first + size)));
         return new Lookup(first, size, size == 0 ? Merkle.EMPTY_ROOT : groups.leaf(first >> GROUP_LEVEL), newer);
     }
-
 
     // Any thread, with no lock
 

@@ -227,7 +227,6 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         return changes;
     }
 
-
     StateSummary.Extent certifiedExtent() {
         return new StateSummary.Extent(certified.size(), tree.certified().root());
     }
@@ -235,6 +234,4 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     Optional<byte[]> certifiedBytes(long number) {
         return number >= 0 && number < certified.size() ? Optional.of(certified.get(number)) : Optional.empty();
     }
-
-
 }

@@ -48,7 +48,6 @@ public final class MissingPages {
         });
     }
 
-
     public synchronized boolean contains(long page) {
         return page >= firstPage && missing.get(bitOf(page));
     }
@@ -57,12 +56,10 @@ public final class MissingPages {
         return page >= firstPage && lackingRecords.get(bitOf(page));
     }
 
-
     synchronized void lacksBodiesOf(long page) {
         missing.set(bitOf(page));
         unsaved.add(page);
     }
-
 
     synchronized Run takeUnsaved() {
         var marks = new Run.Builder(Table.MISSING_PAGES);
@@ -70,9 +67,6 @@ public final class MissingPages {
         unsaved.clear();
         return marks.build();
     }
-
-
-
 
     synchronized void requireRecordsOf(long page) {
         if (lacksRecords(page)) {
@@ -83,5 +77,4 @@ public final class MissingPages {
     private int bitOf(long page) {
         return Math.toIntExact(page - firstPage);
     }
-
 }

@@ -1,18 +1,18 @@
 package coop.tidewater.migrate.v1.ledger.state;
 
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.v1.ledger.rules.Records;
 import coop.tidewater.migrate.v1.ledger.store.Batch;
 import coop.tidewater.migrate.v1.ledger.store.Run;
 import coop.tidewater.migrate.v1.ledger.store.Shredder;
 import coop.tidewater.migrate.v1.ledger.store.Store;
-import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.v1.ledger.store.Table;
 import coop.tidewater.migrate.v1.ledger.tree.DenseTree;
 import coop.tidewater.migrate.v1.ledger.tree.Nodes;
 import coop.tidewater.migrate.v1.ledger.tree.TrailingTree;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.migrate.v1.protocol.state.StateSummary;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -206,13 +206,9 @@ public final class PostArray implements Records.Posts {
         return pageTree.certified();
     }
 
-
-
-
     private void drop(List<Hash> nextVolumeRoots) {
         dropped = dropped.with(nextVolumeRoots);
         pageTree.forgetInside(VOLUME_LEVEL, dropped.size());
         pageTree.forgetInside(GROUP_LEVEL, dropped.fullGroups());
     }
-
 }

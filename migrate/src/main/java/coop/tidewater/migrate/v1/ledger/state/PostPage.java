@@ -1,9 +1,9 @@
 package coop.tidewater.migrate.v1.ledger.state;
 
+import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.MerkleTree;
-import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -33,7 +33,6 @@ public final class PostPage {
         return post / POSTS;
     }
 
-
     public Post get(long post) {
         return Decoder.whole(posts.get(placeOf(post)), Post::decode);
     }
@@ -54,7 +53,6 @@ public final class PostPage {
     public Hash root() {
         return MerkleTree.of(groupRoots).root();
     }
-
 
     private static MerkleTree groupTree(List<byte[]> posts, int group) {
         List<byte[]> members = posts.subList(group * GROUP_POSTS, Math.min(posts.size(), (group + 1) * GROUP_POSTS));

@@ -55,7 +55,6 @@ public final class RecordCells {
         }
     }
 
-
     private void set(long number, byte[] source, int start, int length) {
         int cell = (int) Objects.checkIndex(number, size + 1L);
         if (cell == size) {

@@ -9,7 +9,6 @@ import coop.tidewater.migrate.v1.ledger.store.Store;
 import coop.tidewater.migrate.v1.ledger.store.Table;
 import coop.tidewater.migrate.v1.protocol.action.Action;
 import coop.tidewater.migrate.v1.protocol.action.Operation;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.proof.Anchor;
 import coop.tidewater.migrate.v1.protocol.state.Account;
 import coop.tidewater.migrate.v1.protocol.state.Coop;
@@ -19,6 +18,7 @@ import coop.tidewater.migrate.v1.protocol.state.NumberPage;
 import coop.tidewater.migrate.v1.protocol.state.RunRecord;
 import coop.tidewater.migrate.v1.protocol.state.Space;
 import coop.tidewater.migrate.v1.protocol.state.StateSummary;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
@@ -144,8 +144,6 @@ public final class State implements Records {
         return posts.holdsOpenPage();
     }
 
-
-
     /** Changes nothing, but makes these actions quicker to apply. */
     public void prefetch(List<Action> actions) {
         // Batches may name any number of recipients and pay none.
@@ -189,16 +187,16 @@ public final class State implements Records {
 
     /** Adds the changes of the oldest sealed block to the batches that will save them. */
     public void certifyOldest(Anchor block, Batch withBlock, Batch atCheckpoint) {
-                    atCheckpoint.add(accounts.certifyOldest());
-            atCheckpoint.add(spaces.certifyOldest());
-            atCheckpoint.add(governanceArray.certifyOldest());
-            atCheckpoint.add(coops.certifyOldest());
-            atCheckpoint.add(numberPages.certifyOldest());
-            atCheckpoint.add(runs.certifyOldest());
-            atCheckpoint.add(erasures.certifyOldest());
-            posts.certifyOldest(block.header().height(), withBlock, atCheckpoint);
-            certified = uncertified.remove();
-            anchor = block;
+        atCheckpoint.add(accounts.certifyOldest());
+        atCheckpoint.add(spaces.certifyOldest());
+        atCheckpoint.add(governanceArray.certifyOldest());
+        atCheckpoint.add(coops.certifyOldest());
+        atCheckpoint.add(numberPages.certifyOldest());
+        atCheckpoint.add(runs.certifyOldest());
+        atCheckpoint.add(erasures.certifyOldest());
+        posts.certifyOldest(block.header().height(), withBlock, atCheckpoint);
+        certified = uncertified.remove();
+        anchor = block;
     }
 
     /** What a checkpoint saves beside the blocks' changes. It differs from node to node. */
@@ -206,43 +204,17 @@ public final class State implements Records {
         return posts.missing().takeUnsaved();
     }
 
-
     /** All that is certified can now be read from the disk. */
     public void checkpointed() {
-                    posts.checkpointed();
-            erasures.checkpointed();
+        posts.checkpointed();
+        erasures.checkpointed();
     }
 
     public Anchor anchor() {
         return anchor;
     }
 
-
     public long certifiedPostCount() {
         return certified.summary.posts().count();
     }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 }

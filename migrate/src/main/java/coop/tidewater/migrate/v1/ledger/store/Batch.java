@@ -22,7 +22,6 @@ public final class Batch {
         return sizeBytes;
     }
 
-
     /** One run for each table: a record that changed in many blocks is written once, and all are written in order. */
     List<Run> merged() {
         return runs.values().stream().map(Batch::merge).toList();

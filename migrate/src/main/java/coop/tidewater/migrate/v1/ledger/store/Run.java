@@ -153,7 +153,6 @@ public final class Run {
             return size;
         }
 
-
         public Run build() {
             return new Run(table, Arrays.copyOf(keys, size), Arrays.copyOf(ends, size), values.toBytes());
         }

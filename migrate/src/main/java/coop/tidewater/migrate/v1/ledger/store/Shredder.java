@@ -8,8 +8,6 @@ import java.util.stream.IntStream;
  */
 public final class Shredder {
 
-
-
     /** Adds these deletions of bodies to the batch, as of that block. */
     public static void delete(Run bodies, long height, Batch batch) {
         var notes = new Run.Builder(Table.UNSHREDDED);
@@ -17,6 +15,4 @@ public final class Shredder {
         batch.add(bodies);
         batch.add(notes.build());
     }
-
-
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.migrate.v1.ledger.store;
 
-import java.util.stream.Stream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -30,8 +32,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 
 /** Version 1's store: one RocksDB with a column family for each {@link Table}. Any other column family is left as it is. */
 public final class Store implements AutoCloseable {
@@ -52,7 +52,10 @@ public final class Store implements AutoCloseable {
 
     public Store(Path folder) {
         this.folder = folder;
-        List<String> names = Stream.of(List.of("default"), Stream.of(Table.values()).map(Table::name).toList(), RocksStore.familiesIn(folder))
+        List<String> names = Stream.of(
+                        List.of("default"),
+                        Stream.of(Table.values()).map(Table::name).toList(),
+                        RocksStore.familiesIn(folder))
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -85,9 +88,12 @@ public final class Store implements AutoCloseable {
         tracking.setProperty("track_and_verify_wals_in_manifest", "true");
         tracking.setProperty("track_and_verify_wals", "true");
         return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(tracking)))
-                .setCreateIfMissing(true).setCreateMissingColumnFamilies(true).setAllowFAllocate(false)
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setAllowFAllocate(false)
                 .setMaxTotalWalSize(MAX_LOG_BYTES)
-                .setMaxOpenFiles(MAX_OPEN_FILES).setKeepLogFileNum(2);
+                .setMaxOpenFiles(MAX_OPEN_FILES)
+                .setKeepLogFileNum(2);
     }
 
     /** To be called before a block is saved, so that version 2 does not find one after the checkpoint. */
@@ -137,7 +143,9 @@ public final class Store implements AutoCloseable {
     private Run pieceFrom(Table table, long firstKey) {
         var piece = new Run.Builder(table);
         iterate(table, records -> {
-            for (records.seek(keyBytes(firstKey)); records.isValid() && keyOf(records) < firstKey + SCAN_KEYS; records.next()) {
+            for (records.seek(keyBytes(firstKey));
+                    records.isValid() && keyOf(records) < firstKey + SCAN_KEYS;
+                    records.next()) {
                 piece.add(keyOf(records), records.value());
             }
         });

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v1.ledger.store;
 
-
 /** What a ledger keeps on its disk. Every table maps a number to bytes. */
 public enum Table {
     // As of the last checkpoint:
@@ -48,6 +47,4 @@ public enum Table {
 
     /** One record, which names the last checkpoint. It comes last, so a store that has it is wholly founded. */
     CHECKPOINT;
-
-
 }

@@ -39,8 +39,6 @@ public final class DenseTree {
         return node(0, Objects.checkIndex(index, size));
     }
 
-
-
     /** The roots of the subtrees of 2^level leaves, of which the last may have fewer. */
     public List<Hash> subtreeRoots(int level) {
         return subtreeRoots(level, 0);

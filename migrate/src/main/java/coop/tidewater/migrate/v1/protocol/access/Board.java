@@ -47,8 +47,6 @@ public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int
                 "the delay is from a second to 90 days, and a treasury has none");
     }
 
-
-
     boolean has(PublicKey key) {
         return trustees.stream().anyMatch(trustee -> trustee.key.equals(key));
     }

@@ -2,11 +2,11 @@ package coop.tidewater.migrate.v1.protocol.action;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.migrate.v1.protocol.event.Item;
+import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
-import coop.tidewater.migrate.v1.protocol.event.Item;
-import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
@@ -64,9 +64,6 @@ public final class Action implements Transaction {
         return out.raw(bytes, bytes.length - Signature.BYTES, Signature.BYTES).toBytes();
     }
 
-
-
-
     /**
      * The highest number that may be used at this block time. It rises by a quarter of a billion a second, so that not
      * even a thief can use an account's highest numbers and leave its owner none.
@@ -84,7 +81,6 @@ public final class Action implements Transaction {
     public static Action decode(Decoder in) {
         return of(in.bytes(Item.MAX_BYTES));
     }
-
 
     /** Whether it names this network. The tag is only there for a clear error; the signature covers the whole id. */
     public boolean isFor(Hash network) {
@@ -157,7 +153,6 @@ public final class Action implements Transaction {
         return number;
     }
 
-
     public boolean hasExpiredAt(long timeMillis) {
         return expiryMillis != NO_EXPIRY && timeMillis > expiryMillis;
     }
@@ -170,7 +165,6 @@ public final class Action implements Transaction {
     public byte[] bytes() {
         return bytes;
     }
-
 
     @Override
     public boolean equals(Object other) {

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v1.protocol.action;
 
-
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;
@@ -13,8 +12,6 @@ import java.util.OptionalLong;
  */
 public record NewKey(PublicKey key, Signature possession) {
     private static final String DOMAIN = "commons/new-key/1";
-
-
 
     public boolean isForEnrolment() {
         return key.verifies(message(OptionalLong.empty()), possession);
@@ -31,8 +28,6 @@ public record NewKey(PublicKey key, Signature possession) {
                 .varint(account.orElse(0))
                 .toBytes();
     }
-
-
 
     public static NewKey decode(Decoder in) {
         return new NewKey(PublicKey.decode(in), Signature.decode(in));

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.migrate.v1.protocol.access.Mandate;
 import coop.tidewater.migrate.v1.protocol.access.Motion;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.migrate.v1.protocol.roster.Seat;
 import coop.tidewater.migrate.v1.protocol.state.Change;
 import coop.tidewater.migrate.v1.protocol.state.Governance;
@@ -14,6 +12,8 @@ import coop.tidewater.migrate.v1.protocol.state.Post;
 import coop.tidewater.migrate.v1.protocol.state.Reach;
 import coop.tidewater.migrate.v1.protocol.state.Role;
 import coop.tidewater.migrate.v1.protocol.state.Space;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -237,9 +237,6 @@ public sealed interface Operation {
             require(textBytes >= 1 && textBytes <= Post.MAX_TEXT_BYTES, "a post has from 1 byte to 16 KiB");
         }
 
-
-
-
         public static Publish ofBody(long space, byte[] body) {
             return new Publish(space, body.length - Post.SALT_BYTES, Hash.of(body), body);
         }
@@ -292,8 +289,6 @@ public sealed interface Operation {
                         "an erasure's path leads to a page or a volume");
             }
         }
-
-
 
         private static Erase decode(Decoder in) {
             return new Erase(

@@ -25,7 +25,6 @@ public record Outcome(Verdict verdict, OptionalLong created) {
         return verdict == Verdict.DONE;
     }
 
-
     public void encodeLeaf(Hash actionId, Encoder out) {
         actionId.encode(out);
         encode(out);

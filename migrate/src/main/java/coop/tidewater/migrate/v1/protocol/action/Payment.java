@@ -11,7 +11,6 @@ import coop.tidewater.protocol.wire.Encoder;
 public record Payment(long payer, String run, int row, long recipient, long amount) implements Transaction {
     static final int KIND = 3;
 
-
     @Override
     public byte[] bytes() {
         return new Encoder(run.length() + 32)

@@ -16,7 +16,6 @@ public sealed interface Transaction permits Action, Payment, Ruling {
         return Hash.of(bytes());
     }
 
-
     /** What it pays into an account, if it succeeds. A batch leaves that to its payments. */
     default Optional<Operation.Credit> credit() {
         return switch (this) {
@@ -27,5 +26,4 @@ public sealed interface Transaction permits Action, Payment, Ruling {
             case Ruling _ -> Optional.empty();
         };
     }
-
 }

@@ -78,7 +78,6 @@ public enum Verdict {
         return code;
     }
 
-
     public static Verdict decode(Decoder in) {
         Verdict verdict = BY_CODE.get(in.octet());
         if (verdict == null) {

@@ -1,9 +1,9 @@
 package coop.tidewater.migrate.v1.protocol.block;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.event.SignedHeader;
 import coop.tidewater.migrate.v1.protocol.proof.Evidence;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;

@@ -6,12 +6,12 @@ import coop.tidewater.migrate.v1.protocol.action.Outcome;
 import coop.tidewater.migrate.v1.protocol.action.Payment;
 import coop.tidewater.migrate.v1.protocol.action.Ruling;
 import coop.tidewater.migrate.v1.protocol.action.Transaction;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.migrate.v1.protocol.event.Excerpt;
 import coop.tidewater.migrate.v1.protocol.event.SignedHeader;
 import coop.tidewater.migrate.v1.protocol.proof.Evidence;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -25,8 +25,7 @@ import java.util.stream.IntStream;
  */
 public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<Ruling> ruling) {
     /** What one position holds. */
-    public record Leaf(Transaction transaction, Outcome outcome) {
-    }
+    public record Leaf(Transaction transaction, Outcome outcome) {}
 
     public record Entry(Action action, Outcome outcome) {
         /** What it paid in bulk. Each takes a position, after the action's own. */
@@ -46,7 +45,6 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
             outcome.encode(out.bytes(action.bareBytes()));
         }
     }
-
 
     public static BlockBody of(Block block) {
         return Decoder.whole(block.body(), BlockBody::decode);
@@ -88,7 +86,6 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
         ruling.ifPresent(made -> leaves.add(new Leaf(made, Outcome.DONE)));
         return leaves;
     }
-
 
     public byte[] bytes() {
         var out = new Encoder(entries.stream()

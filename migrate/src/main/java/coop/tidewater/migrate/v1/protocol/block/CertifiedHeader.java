@@ -1,7 +1,7 @@
 package coop.tidewater.migrate.v1.protocol.block;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 

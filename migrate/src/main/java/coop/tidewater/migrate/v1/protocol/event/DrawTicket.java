@@ -1,8 +1,8 @@
 package coop.tidewater.migrate.v1.protocol.event;
 
+import coop.tidewater.migrate.v1.protocol.roster.Roster;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.migrate.v1.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;

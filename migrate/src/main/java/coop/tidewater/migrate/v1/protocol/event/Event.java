@@ -14,7 +14,6 @@ import java.util.function.Function;
 public record Event(EventRef ref, EventHeader header, Signature signature, List<EventRef> parents, Payload payload) {
     private static final ThreadLocal<Encoder> SCRATCH = ThreadLocal.withInitial(Encoder::new);
 
-
     /** Makes an event; {@code sign} is given its hash. */
     public static Event create(
             Hash network,
@@ -64,8 +63,6 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
         }
         return Hash.of(out);
     }
-
-
 
     public long epoch() {
         return header.epoch();

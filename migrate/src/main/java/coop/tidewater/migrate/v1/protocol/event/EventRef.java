@@ -29,7 +29,6 @@ public record EventRef(long packedSlot, Hash hash) {
         return new EventRef(Slot.decode(in), Hash.decode(in));
     }
 
-
     /** A node keeps one instance for each event, so the hashes seldom have to be fetched. */
     @Override
     public boolean equals(Object other) {

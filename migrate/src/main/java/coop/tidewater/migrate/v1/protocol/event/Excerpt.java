@@ -15,7 +15,6 @@ public record Excerpt(int index, int leaves, List<Hash> path, boolean wasWholePo
     /** The bare form is the longer one if the salt and text are shorter than their hash, and a forger can fill the rest of an item. */
     private static final int MAX_ITEM_BYTES = Item.MAX_BYTES + Hash.BYTES;
 
-
     /** Any other item's leaf begins with its length. So a post that a liar has stripped is not taken for one that came whole. */
     static Hash leafOfPost(Item bare) {
         var leaf = new Encoder(1 + bare.encodedBytes()).octet(0);

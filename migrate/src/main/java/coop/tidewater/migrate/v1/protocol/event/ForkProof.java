@@ -18,8 +18,6 @@ public record ForkProof(long epoch, int creator, SignedHeader one, SignedHeader 
     /** The first byte of an {@link Item} that is a fork proof. An action starts with its version, which is lower. */
     public static final int ITEM_KIND = 0xF0;
 
-
-
     /** Whether it accuses a seat of this roster, and the two headers compete for one slot, whoever signed them. */
     public boolean conflictsIn(Roster roster) {
         return epoch == roster.epoch()
@@ -28,7 +26,6 @@ public record ForkProof(long epoch, int creator, SignedHeader one, SignedHeader 
                 && one.header().slot().equals(other.header().slot())
                 && !one.header().equals(other.header());
     }
-
 
     public boolean holds(Roster roster, BiPredicate<Seat, SignedHeader> hasSigned) {
         return conflictsIn(roster)
@@ -39,7 +36,6 @@ public record ForkProof(long epoch, int creator, SignedHeader one, SignedHeader 
     public static boolean isOne(Item item) {
         return item.bytes().length > 0 && (item.bytes()[0] & 0xff) == ITEM_KIND;
     }
-
 
     public static ForkProof decode(Decoder in) {
         MalformedException.require(in.octet() == ITEM_KIND, "not a fork proof");

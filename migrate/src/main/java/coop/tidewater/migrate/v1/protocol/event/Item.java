@@ -17,8 +17,6 @@ public record Item(byte[] bytes) implements Comparable<Item> {
         out.bytes(bytes);
     }
 
-
-
     public int encodedBytes() {
         return Encoder.varintBytes(bytes.length) + bytes.length;
     }

@@ -55,7 +55,6 @@ public final class Payload {
         return new Excerpt(index, tree.size(), tree.path(index), post.isPresent(), post.orElse(item));
     }
 
-
     public static Payload decode(Decoder in) {
         byte[] bytes = in.bytes(MAX_BYTES);
         int count = 0;
@@ -78,11 +77,9 @@ public final class Payload {
         return items;
     }
 
-
     public int count() {
         return count;
     }
-
 
     public int sizeBytes() {
         return bytes.length;

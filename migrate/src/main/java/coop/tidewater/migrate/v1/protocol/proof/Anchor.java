@@ -18,8 +18,6 @@ public record Anchor(BlockHeader header, Optional<Certificate> certificate) {
         return new Anchor(certified.header(), Optional.of(certified.certificate()));
     }
 
-
-
     public static Anchor decode(Decoder in) {
         return new Anchor(BlockHeader.decode(in), in.flag() ? Optional.of(Certificate.decode(in)) : Optional.empty());
     }

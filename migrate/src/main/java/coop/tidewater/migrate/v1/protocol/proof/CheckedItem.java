@@ -1,12 +1,12 @@
 package coop.tidewater.migrate.v1.protocol.proof;
 
 import coop.tidewater.migrate.v1.protocol.action.Action;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.migrate.v1.protocol.event.ForkProof;
 import coop.tidewater.migrate.v1.protocol.event.Item;
 import coop.tidewater.migrate.v1.protocol.event.SignedHeader;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
 import coop.tidewater.migrate.v1.protocol.roster.Seat;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.function.BiPredicate;
@@ -26,7 +26,6 @@ public sealed interface CheckedItem {
 
     /** Malformed, stripped of its body, or with a signature that does not hold. It convicts the creator of the event that holds it. */
     record Forged() implements CheckedItem {}
-
 
     /** With a test that agrees with {@link Action#verifies}, but may remember what it has already checked. */
     static CheckedItem of(Item item, Hash network, Roster roster, Predicate<Action> verifies) {

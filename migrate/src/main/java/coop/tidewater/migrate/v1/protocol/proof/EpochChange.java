@@ -8,8 +8,6 @@ import coop.tidewater.protocol.wire.Encoder;
 /** One link of the chain by which a client gets from the genesis roster to the current one. */
 public record EpochChange(CertifiedHeader lastBlock, Roster next) {
 
-
-
     public static EpochChange decode(Decoder in) {
         return new EpochChange(CertifiedHeader.decode(in), Roster.decode(in));
     }

@@ -16,7 +16,6 @@ public sealed interface Evidence {
     /** The liar's index in that epoch's roster. */
     int creator();
 
-
     void encode(Encoder out);
 
     static Evidence decode(Decoder in) {
@@ -35,7 +34,6 @@ public sealed interface Evidence {
             return proof.creator();
         }
 
-
         @Override
         public void encode(Encoder out) {
             proof.encode(out.octet(1));
@@ -49,8 +47,6 @@ public sealed interface Evidence {
         public int creator() {
             return event.header().slot().creator();
         }
-
-
 
         @Override
         public void encode(Encoder out) {

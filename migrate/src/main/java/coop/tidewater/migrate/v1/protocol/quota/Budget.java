@@ -25,7 +25,6 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal, L
             new Limit(128 * MIB, 0),
             new Limit(384 * MIB, 0));
 
-
     private static final Limit ACCOUNT_PERSONAL = new Limit(4 * MIB, 128 * KIB);
     private static final Limit ACCOUNT_FAILURES = new Limit(MIB, 32 * KIB);
     private static final Limit ACCOUNT_RESERVE = new Limit(8 * KIB, 64);
@@ -37,11 +36,6 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal, L
                 Stream.of(memory, posts, history).allMatch(room -> room.refillBytesPerHour() == 0),
                 "room in memory and on disk does not refill");
     }
-
-
-
-
-
 
     public Limit ofCoop(Quota quota) {
         return switch (quota) {

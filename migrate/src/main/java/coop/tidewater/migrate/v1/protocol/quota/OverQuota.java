@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v1.protocol.quota;
 
-
 /**
  * Why an action cannot take a position now.
  *
@@ -8,7 +7,6 @@ package coop.tidewater.migrate.v1.protocol.quota;
  * @param retryAfterSeconds when there will be room again, unless others take it; 0 if waiting does not help
  */
 public record OverQuota(Quota quota, boolean isCoops, long retryAfterSeconds) {
-
 
     @Override
     public String toString() {

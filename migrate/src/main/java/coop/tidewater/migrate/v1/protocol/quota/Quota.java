@@ -34,5 +34,4 @@ public enum Quota {
     public String title() {
         return title;
     }
-
 }

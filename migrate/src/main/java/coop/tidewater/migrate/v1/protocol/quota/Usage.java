@@ -17,7 +17,6 @@ public final class Usage {
         this.bytes = bytes;
     }
 
-
     public long of(Quota quota) {
         return bytes[quota.ordinal()];
     }

@@ -18,7 +18,6 @@ public final class Roster {
     private final int[] ids;
     private final Hash hash;
 
-
     public Roster(long epoch, int version, List<Seat> seats) {
         this.epoch = epoch;
         this.version = version;
@@ -41,7 +40,6 @@ public final class Roster {
     public int supermajority() {
         return supermajority(size());
     }
-
 
     public long epoch() {
         return epoch;

@@ -18,7 +18,6 @@ public record Seat(int id, PublicKey nodeKey, BlsPublicKey blockKey, PublicKey o
     public static final int MAX_ID = 65_535;
     public static final int MAX_ADDRESS_BYTES = 260;
 
-
     public static Seat decode(Decoder in) {
         return new Seat(
                 in.varint(MAX_ID),

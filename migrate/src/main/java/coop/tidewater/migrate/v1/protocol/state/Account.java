@@ -2,9 +2,9 @@ package coop.tidewater.migrate.v1.protocol.state;
 
 import coop.tidewater.migrate.v1.protocol.access.Access;
 import coop.tidewater.migrate.v1.protocol.access.Collected;
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.migrate.v1.protocol.quota.Usage;
 import coop.tidewater.migrate.v1.protocol.statement.LineChain;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
@@ -127,7 +127,6 @@ public record Account(
         return new Account(
                 key, coop, steward, frozen, balance, used, newRoles, usage, lines, extended, wards, collected);
     }
-
 
     public Account withUsage(Usage newUsage) {
         return new Account(

@@ -1,8 +1,8 @@
 package coop.tidewater.migrate.v1.protocol.state;
 
+import coop.tidewater.migrate.v1.protocol.roster.Seat;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
-import coop.tidewater.migrate.v1.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 

@@ -33,7 +33,6 @@ public record Coop(Budget budget, Usage usage, Unarchived unarchived, Heaviest h
         return usage.at(timeMillis, budget::ofCoop);
     }
 
-
     public Coop withBudget(Budget changed) {
         return new Coop(changed, usage, unarchived, heaviest);
     }

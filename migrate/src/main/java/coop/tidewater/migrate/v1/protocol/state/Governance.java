@@ -1,8 +1,8 @@
 package coop.tidewater.migrate.v1.protocol.state;
 
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.migrate.v1.protocol.roster.Roster;
 import coop.tidewater.migrate.v1.protocol.roster.Seat;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Comparator;
@@ -86,7 +86,6 @@ public record Governance(
         return operators.stream().filter(operator -> operator.seat() == seat).findFirst();
     }
 
-
     /** The record keeps those that have lapsed until it next changes. */
     public List<Proposal> proposalsOpenAt(long timeMillis) {
         return proposals.stream()
@@ -102,7 +101,6 @@ public record Governance(
                 .filter(seat -> roster.creatorOf(seat) >= 0)
                 .findFirst();
     }
-
 
     /** Whether the co-op had a seat, and was removed or suspended. */
     public boolean hasLeft(int coop) {

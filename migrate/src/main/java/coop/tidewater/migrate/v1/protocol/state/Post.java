@@ -26,7 +26,6 @@ public record Post(long space, long author, long timeMillis, long previous, Hash
 
     public static final int PAGES_PER_VOLUME = 1 << (VOLUME_LEVELS - PAGE_LEVELS);
 
-
     public Hash leafHash() {
         return Merkle.leafHash(bytes());
     }

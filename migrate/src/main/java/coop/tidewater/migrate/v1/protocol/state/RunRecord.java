@@ -23,7 +23,6 @@ public record RunRecord(long payer, RunId id, BitSet unpaid, long left, long rig
     /** The root is nobody's child. */
     public static final long NO_CHILD = 0;
 
-
     private static final String DOMAIN = "commons/run/1";
 
     /** Where a search ended: at the run, or else at the record below which it would hang, on that side. */
@@ -67,7 +66,6 @@ public record RunRecord(long payer, RunId id, BitSet unpaid, long left, long rig
         rest.clear(batch);
         return new RunRecord(payer, id, rest, left, right);
     }
-
 
     public static RunRecord decode(Decoder in) {
         long payer = in.varint();

@@ -23,7 +23,6 @@ public record StateSummary(
 
     public record Extent(long count, Hash root) {
 
-
         public void encode(Encoder out) {
             root.encode(out.varint(count));
         }
@@ -35,7 +34,6 @@ public record StateSummary(
         encode(out);
         return Hash.of(out);
     }
-
 
     public void encode(Encoder out) {
         accounts.encode(out);

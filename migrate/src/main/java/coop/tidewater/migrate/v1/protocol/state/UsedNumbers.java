@@ -83,7 +83,6 @@ public final class UsedNumbers {
         return rangesAround(number, pages).contains(number) ? Use.USED : Use.FREE;
     }
 
-
     /** The lowest number above all that are used. */
     public long next() {
         return recent.count() == 0 ? recentFrom() : recent.end();

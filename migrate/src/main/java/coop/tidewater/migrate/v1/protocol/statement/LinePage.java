@@ -13,9 +13,6 @@ import java.util.List;
 public record LinePage(LineChain before, byte[] lines) {
     public static final int MAX_BYTES = 1 << 20;
 
-
-
-
     /** Pages that follow one another, as one. */
     public static LinePage joining(List<LinePage> oldestFirst) {
         var lines = new Encoder(

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v1.protocol.statement;
 
-
 import coop.tidewater.migrate.v1.protocol.action.Action;
 import coop.tidewater.migrate.v1.protocol.action.Operation;
 import coop.tidewater.migrate.v1.protocol.action.Verdict;
@@ -25,7 +24,6 @@ public record StatementLine(
         long amount,
         String reference) {
     public static final long NOT_SIGNED = -1;
-
 
     /** Encoded by its place in this list. */
     public enum Flow {
@@ -77,8 +75,6 @@ public record StatementLine(
     private static long signerOf(BlockBody.Leaf leaf) {
         return leaf.transaction() instanceof Action action ? action.signer() : NOT_SIGNED;
     }
-
-
 
     public void encode(Encoder out, long previousPosition) {
         out.varint(position - previousPosition).varint(timeMillis).varint(number + 1);
