@@ -86,7 +86,8 @@ final class Mutants {
                     .collect(joining("\\s*")));
             long count = 0;
             for (Path file : Sources.PRODUCT) {
-                if (file.endsWith(name + ".java")) {
+                // Version 1's frozen classes have the names of live ones.
+                if (file.endsWith(name + ".java") && !file.toString().contains("/migrate/v1/")) {
                     String source = edited.getOrDefault(file, Sources.read(file));
                     for (MatchResult at : pattern.matcher(source).results().toList()) {
                         edited.put(file, source.substring(0, at.start()) + replacement + source.substring(at.end()));
