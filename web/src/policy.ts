@@ -126,8 +126,9 @@ export class FailoverPolicy {
 
   acknowledgementMillis(node: number, now: number): number {
     const { roundTrip, connectedUntil, wasFound } = this.#about(node);
-    const least = wasFound ? LEAST_PATIENCE_IN_A_CROWD_MILLIS : 0;
-    const handshake = now < connectedUntil ? 0 : 2 * roundTrip.mean(0);
+    const isConnected = now < connectedUntil;
+    const least = wasFound && !isConnected ? LEAST_PATIENCE_IN_A_CROWD_MILLIS : 0;
+    const handshake = isConnected ? 0 : 2 * roundTrip.mean(0);
     return max(this.leastPatience, least, min(roundTrip.overdue(0) + handshake, MOST_PATIENCE_MILLIS));
   }
 
