@@ -15,6 +15,7 @@ import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Message.ForwardBatch;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +31,10 @@ public final class ForwardedActions {
     private final Uplink uplink;
     private final SeenCache seen;
     private final LinkedHashSet<Item> items = new LinkedHashSet<>();
+
+    /** Those of them that need no carrying if another node's event has them first. */
+    private final Set<Item> dispensable = new HashSet<>();
+
     private final IdentityHashMap<ForwardBatch, Peer> senders = new IdentityHashMap<>();
 
     /** By peer. Until then its batches are declined unseen, so that asking more often wins no more room. */
@@ -105,7 +110,14 @@ public final class ForwardedActions {
     public void screened(ForwardBatch batch, List<Item> wellSigned) {
         sizeBytes -= batch.sizeBytes();
         // Another copy may have left in an event while this one was being checked.
-        wellSigned.stream().filter(item -> batch.insists() || isNew(item)).forEach(this::add);
+        for (Item item : wellSigned) {
+            if (batch.insists()) {
+                add(item);
+            } else if (isNew(item)) {
+                add(item);
+                dispensable.add(item);
+            }
+        }
         Peer sender = senders.remove(batch);
         if (sender != null && wellSigned.size() < batch.items().size()) {
             peers.reputation()
@@ -115,6 +127,7 @@ public final class ForwardedActions {
     }
 
     public void add(Item item) {
+        dispensable.remove(item);
         sizeBytes += items.add(item) ? item.encodedBytes() : 0;
     }
 
@@ -124,10 +137,15 @@ public final class ForwardedActions {
         while (!items.isEmpty()
                 && bytes < enoughBytes
                 && bytes + items.getFirst().encodedBytes() <= maxBytes) {
-            bytes += items.getFirst().encodedBytes();
-            payload.add(items.removeFirst());
+            Item next = items.removeFirst();
+            sizeBytes -= next.encodedBytes();
+            if (dispensable.remove(next) && seen.contain(next)) {
+                counters.add(Mark.ITEMS_MERGED);
+            } else {
+                bytes += next.encodedBytes();
+                payload.add(next);
+            }
         }
-        sizeBytes -= bytes;
         return bytes;
     }
 }

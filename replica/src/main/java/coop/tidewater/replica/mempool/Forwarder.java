@@ -76,6 +76,10 @@ public final class Forwarder {
     private @Nullable Forwardee chosen;
     private long batchesSent;
     private long round;
+    private long roundMillis;
+
+    /** When the round was last found to be slow. */
+    private long stalledMillis;
 
     Forwarder(
             Peers peers,
@@ -205,13 +209,14 @@ public final class Forwarder {
     /** A forwardee is blamed only if others have been able to carry, so that the fault is not this node's or the network's. */
     void review(Mempool.View view) {
         long now = clock.nowMillis();
+        roundMillis = view.round() == round ? roundMillis : now;
+        stalledMillis = now - roundMillis > SLOW_MILLIS && !view.isBehind() ? now : stalledMillis;
         round = view.round();
-        // A node that has just turned slow still takes its peers for as near as they were.
-        long patienceMillis =
-                peers.link().isLagging() ? SLOW_MILLIS : Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
+        long patienceMillis = patienceMillis();
         for (Forwardee from : forwardees.values()) {
             from.unseen.removeIf(batch -> {
-                long arrivedMillis = batch.sentMillis + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);
+                // In a stall every creator runs out of credit, so that time is not held against one.
+                long arrivedMillis = Math.max(batch.sentMillis, stalledMillis) + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);
                 boolean isDue = now > arrivedMillis + patienceMillis;
                 // A node that only follows blocks sees no events, and must take the batch for delivered.
                 if (hasShownUp(batch) || (isDue && view.isBehind())) {
@@ -224,6 +229,14 @@ public final class Forwarder {
                         && blame(from, batch);
             });
         }
+    }
+
+    /** When events are full, batches queue at honest forwardees too, and to send them again would only fill the events with copies. */
+    private long patienceMillis() {
+        long usualMillis = Math.max(QUEUED_MILLIS, 2L * uplink.eventMillis());
+        long queueMillis = (long) (SLOW_MILLIS * Math.clamp(2 * uplink.fullness() - 1, 0, 1));
+        // A node that has just turned slow still takes its peers for as near as they were.
+        return (peers.link().isLagging() ? SLOW_MILLIS : usualMillis) + queueMillis;
     }
 
     private boolean haveMostCarriedSince(long millis, Mempool.View view) {
