@@ -190,7 +190,10 @@ public final class Node implements AutoCloseable {
                 config.eventMillis(),
                 config.uplinkBytesPerSecond(),
                 config.sharesChecking(),
-                config.replayLimit(),
+                ledger.provedGovernance()
+                        .map(proved -> proved.proof().summary().accounts().count())
+                        .map(config.replayLimit()::withAccounts)
+                        .orElse(config.replayLimit()),
                 budget.mempoolBytes());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         // The handshakes go on while the replica reads its events. What the peers send waits for it.

@@ -45,10 +45,17 @@ record ReplicaHost(
     }
 
     @Override
+    public List<Integer> peersAhead() {
+        return whileRunning().map(Progress::peersAhead).orElse(List.of());
+    }
+
+    @Override
     public List<Integer> relays() {
-        return threads.isStopped()
-                ? List.of()
-                : loop.progress().map(Progress::relays).orElse(List.of());
+        return whileRunning().map(Progress::relays).orElse(List.of());
+    }
+
+    private Optional<Progress> whileRunning() {
+        return loop.progress().filter(_ -> !threads.isStopped());
     }
 
     @Override

@@ -7,6 +7,7 @@ import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.wire.Message;
 import java.time.Duration;
 import java.util.Optional;
@@ -78,9 +79,9 @@ final class ReplicaLoop implements Mesh.Listener {
     Phase phase() {
         // A node whose seat was removed while it was silent is never told so, and looks to itself like one that is cut
         // off.
-        return phase == Phase.SERVING && System.nanoTime() - lastBlockNanos > STALLED_AFTER.toNanos()
-                ? Phase.STALLED
-                : phase;
+        boolean isStalled = admission.node() == Submission.STALLED
+                || System.nanoTime() - lastBlockNanos > STALLED_AFTER.toNanos();
+        return phase == Phase.SERVING && isStalled ? Phase.STALLED : phase;
     }
 
     /** As of a moment ago. */

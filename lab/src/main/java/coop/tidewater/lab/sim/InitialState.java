@@ -52,6 +52,7 @@ record InitialState(
     static final int HOSTILE_MEMBERS = 3;
 
     static final long FOUNDED_MILLIS = 1_800_000_000_000L;
+    private static final int TARGET_MEMBERS = 2_000_000;
     private static final String NAME = "simulated";
 
     static InitialState of(Plan plan, Cast cast) {
@@ -63,7 +64,7 @@ record InitialState(
         Genesis.Discipline discipline = plan.membership().discipline();
         return plan.isRealistic()
                 ? real(cast, roster, discipline, retentionOf(plan), SimulatedArchives.Archiving.of(plan))
-                : standIn(roster, discipline);
+                : standIn(roster, discipline, membersInSnapshots(plan));
     }
 
     /** Where there are archives, the nodes keep as little as they may. */
@@ -78,13 +79,20 @@ record InitialState(
         return Retention.random(new SplittableRandom(~seed));
     }
 
-    private static InitialState standIn(Roster roster, Genesis.Discipline discipline) {
+    /** An outdated state stands for a long absence from the target's peak, however few members the run itself has. */
+    private static int membersInSnapshots(Plan plan) {
+        boolean outdates = plan.faultWindows().stream()
+                .anyMatch(window -> window.fault() instanceof SimFault.LostDisk);
+        return outdates ? TARGET_MEMBERS : plan.population().members();
+    }
+
+    private static InitialState standIn(Roster roster, Genesis.Discipline discipline, int members) {
         var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, discipline, Hash.ZERO);
         var governance = new StandInGovernance(discipline);
-        var history = new StandInHistory(genesis, governance, StandInSigner.checker(genesis.hash()));
+        var history = new StandInHistory(genesis, members, governance, StandInSigner.checker(genesis.hash()));
         return new InitialState(
                 genesis,
-                ReplayLimit.STANDARD,
+                ReplayLimit.STANDARD.withAccounts(members),
                 _ -> history.newLedger(),
                 _ -> history.newLedger(),
                 _ -> new StandInLog(),

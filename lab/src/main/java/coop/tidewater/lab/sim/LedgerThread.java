@@ -16,6 +16,9 @@ final class LedgerThread {
     private final ThreadPool disk;
     private long nextRank;
 
+    /** A snapshot has taken the place of the blocks that were asked for before this. */
+    private long restoredRank;
+
     LedgerThread(Processor processor, Costs costs, SignatureThreads signatures) {
         this.costs = costs;
         this.signatures = signatures;
@@ -25,6 +28,25 @@ final class LedgerThread {
 
     void run(double workMicros, Runnable then) {
         writer.run(nextRank++, workMicros, then);
+    }
+
+    void restore(Runnable then) {
+        restoredRank = nextRank;
+        run(0, then);
+    }
+
+    private void runUnlessSkipped(long rank, double workMicros, Runnable then) {
+        writer.run(rank, new ThreadPool.Job() {
+            @Override
+            public double begin() {
+                return rank < restoredRank ? ThreadPool.CANCELLED : workMicros;
+            }
+
+            @Override
+            public void end() {
+                then.run();
+            }
+        });
     }
 
     void certify(int shares, Runnable then) {
@@ -50,11 +72,12 @@ final class LedgerThread {
                 writer.run(rank, costs.paying(payments), storing(payments, paid));
             }
         };
-        writer.run(rank, costs.applying(items), storing(items, () -> then.accept(paying)));
+        runUnlessSkipped(rank, costs.applying(items), storing(items, () -> then.accept(paying)));
     }
 
     void replay(long actions, long payments, Runnable then) {
-        run(
+        runUnlessSkipped(
+                nextRank++,
                 costs.applying(actions) + costs.paying(payments) + actions * Costs.ACTION_PARSING,
                 storing(actions + payments, then));
     }

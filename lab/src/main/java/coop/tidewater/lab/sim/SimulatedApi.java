@@ -26,9 +26,11 @@ import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.host.TokenBucket;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -48,6 +50,18 @@ final class SimulatedApi {
     }
 
     private record Waiter(Client client, Action action, Optional<Runnable> onTaken, Consumer<ActionStatus> answer) {}
+
+    /** An action that the node has taken. A peer's receipt may have left it without waiters. */
+    private static final class Taken {
+        final Action action;
+        final List<Waiter> waiters = new ArrayList<>(1);
+        boolean isHedged;
+
+        Taken(Waiter first) {
+            action = first.action;
+            waiters.add(first);
+        }
+    }
 
     /** @param proof empty if the ledger is a stand-in */
     record Read(BlockHeader block, Optional<Answer> proof) {}
@@ -100,11 +114,13 @@ final class SimulatedApi {
     private final EventLoop replicaThread;
     private final Replica replica;
     private final StageTimer stages;
-    private final Map<Hash, List<Waiter>> waiting = new LinkedHashMap<>();
+    private final Map<Hash, Taken> waiting = new LinkedHashMap<>();
     private final List<Reader> heldReads = new ArrayList<>();
+    private final Set<Reader> hedgedReads = new LinkedHashSet<>();
     private AdmissionPolicy admission = AdmissionPolicy.OPEN;
     private final RepeatLog repeatLog;
     private final TokenBucket relayedBytes = new TokenBucket();
+    private List<Integer> peersAhead = List.of();
     private List<Integer> relays = List.of();
     private boolean isServing;
     private long lookMicros;
@@ -136,7 +152,7 @@ final class SimulatedApi {
                 acknowledge(waiter);
                 return;
             }
-            if (relays(client, action.bytes().length, (peer, asRelay) -> relay(waiter, isRepeat, peer, asRelay))
+            if (relays(relays, client, action.bytes().length, (peer, asRelay) -> relay(waiter, isRepeat, peer, asRelay))
                     || answers(waiter)
                     || joins(waiter)) {
                 return;
@@ -151,15 +167,15 @@ final class SimulatedApi {
     }
 
     /** As {@code Relay} does, but a peer that fails is not remembered, and its silence is left to the client's own patience. */
-    private boolean relays(Client client, int requestBytes, BiConsumer<Machine, Client> ask) {
+    private boolean relays(List<Integer> peers, Client client, int requestBytes, BiConsumer<Machine, Client> ask) {
         double perSecond = RELAYED_SHARE * Pace.TARGET_UPLINK_BYTES_PER_SECOND;
-        if (relays.isEmpty()
+        if (peers.isEmpty()
                 || client.isRelay
                 || !relayedBytes.take(
                         requestBytes + RELAYED_ANSWER_BYTES, machine.nowMillis(), perSecond, perSecond / 10)) {
             return false;
         }
-        int peer = relays.get(machine.random().nextInt(Math.min(RELAYS_AT_ONCE, relays.size())));
+        int peer = peers.get(machine.random().nextInt(Math.min(RELAYS_AT_ONCE, peers.size())));
         ask.accept(world.machines().get(peer), new Client(machine.actor(), machine.id(), false, () -> {}, true));
         return true;
     }
@@ -185,6 +201,43 @@ final class SimulatedApi {
         peer.ask(asRelay, api -> api.read(asRelay, reader.query, reader.minPosition, passOn));
     }
 
+    /** As {@code Hedge} does, ten times a second. */
+    void hedge() {
+        if (waiting.isEmpty() && heldReads.isEmpty()) {
+            return;
+        }
+        lookAtReplica();
+        if (!peersAhead.isEmpty() && !machine.middleman().ignoresClients()) {
+            waiting.values().forEach(taken -> taken.isHedged = taken.isHedged || hedges(taken));
+            heldReads.removeIf(reader -> hedges(reader) && hedgedReads.add(reader));
+        }
+    }
+
+    private boolean hedges(Taken taken) {
+        Consumer<ActionStatus> passOn = status -> relayed(RECEIPT_BYTES, () -> {
+            if (status instanceof ActionStatus.Receipted && taken.equals(waiting.get(taken.action.id()))) {
+                answer(taken.waiters, status);
+                taken.waiters.clear();
+            }
+        });
+        BiConsumer<Machine, Client> ask = (peer, asRelay) ->
+                peer.ask(asRelay, api -> api.submit(asRelay, taken.action, true, Optional.empty(), passOn));
+        return taken.waiters.stream().anyMatch(waiter -> relays(peersAhead, waiter.client, taken.action.bytes().length, ask));
+    }
+
+    private boolean hedges(Reader reader) {
+        Consumer<Optional<Read>> passOn = read -> relayed(READ_ANSWER_BYTES, () -> {
+            if (read.isPresent() && hedgedReads.remove(reader)) {
+                reply(reader.client, READ_ANSWER_BYTES, () -> reader.answer.accept(read));
+            }
+        });
+        return relays(
+                peersAhead,
+                reader.client,
+                READ_BYTES,
+                (peer, asRelay) -> peer.ask(asRelay, api -> api.read(asRelay, reader.query, reader.minPosition, passOn)));
+    }
+
     private void relayed(int answerBytes, Runnable passOn) {
         replicaThread.post(() -> replica.receivedBesides(answerBytes));
         machine.port().fromClient(answerBytes, () -> apiThread.run(0, Costs.REQUEST, passOn));
@@ -206,9 +259,9 @@ final class SimulatedApi {
     }
 
     private boolean joins(Waiter waiter) {
-        List<Waiter> earlier = waiting.get(waiter.action.id());
+        Taken earlier = waiting.get(waiter.action.id());
         if (earlier != null) {
-            earlier.add(waiter);
+            earlier.waiters.add(waiter);
             acknowledgeIfServing(waiter);
         }
         return earlier != null;
@@ -232,7 +285,7 @@ final class SimulatedApi {
         replicaThread.charge(Costs.SUBMISSION);
         if (StandInSigner.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
             stages.taken(incoming.item());
-            waiting.put(waiter.action.id(), new ArrayList<>(List.of(waiter)));
+            waiting.put(waiter.action.id(), new Taken(waiter));
             acknowledgeIfServing(waiter);
         } else {
             refuse(waiter);
@@ -246,10 +299,9 @@ final class SimulatedApi {
     /** A block has been certified. */
     void review() {
         heldReads.removeIf(this::answersRead);
+        hedgedReads.removeIf(this::answersRead);
         var settled = new ArrayList<Item>();
-        waiting.values()
-                .removeIf(waiters -> waiters.stream().allMatch(this::answers)
-                        && settled.add(waiters.getFirst().action.toItem()));
+        waiting.values().removeIf(taken -> answers(taken.action, taken.waiters) && settled.add(taken.action.toItem()));
         replicaThread.post(() -> settled.forEach(item -> {
             stages.settled(item).ifPresent(machine.timedWaits()::add);
             replica.settle(item);
@@ -257,12 +309,20 @@ final class SimulatedApi {
     }
 
     private boolean answers(Waiter waiter) {
-        ActionStatus status = machine.ledger().status(waiter.action);
+        return answers(waiter.action, List.of(waiter));
+    }
+
+    private boolean answers(Action action, List<Waiter> waiters) {
+        ActionStatus status = machine.ledger().status(action);
         if (status instanceof ActionStatus.Open) {
             return false;
         }
-        reply(waiter.client, RECEIPT_BYTES, () -> waiter.answer.accept(status));
+        answer(waiters, status);
         return true;
+    }
+
+    private void answer(List<Waiter> waiters, ActionStatus status) {
+        waiters.forEach(waiter -> reply(waiter.client, RECEIPT_BYTES, () -> waiter.answer.accept(status)));
     }
 
     /** A node that is behind holds the read for a while. The answer is empty if that is not enough, or if it is not serving. */
@@ -271,7 +331,7 @@ final class SimulatedApi {
             var reader =
                     new Reader(client, query, minPosition, machine.actor().nowMicros() + MAX_READ_WAIT_MICROS, answer);
             if (!machine.middleman().ignoresClients()
-                    && !relays(client, READ_BYTES, (peer, asRelay) -> relay(reader, peer, asRelay))
+                    && !relays(relays, client, READ_BYTES, (peer, asRelay) -> relay(reader, peer, asRelay))
                     && !answersRead(reader)) {
                 heldReads.add(reader);
             }
@@ -303,8 +363,8 @@ final class SimulatedApi {
     /** Those that have been promised an answer. */
     Stream<Client> waitingClients() {
         return Stream.concat(
-                waiting.values().stream().flatMap(List::stream).map(Waiter::client),
-                heldReads.stream().map(Reader::client));
+                waiting.values().stream().flatMap(taken -> taken.waiters.stream()).map(Waiter::client),
+                Stream.concat(heldReads.stream(), hedgedReads.stream()).map(Reader::client));
     }
 
     private void receive(Client client, int sizeBytes, Runnable handling) {
@@ -322,6 +382,7 @@ final class SimulatedApi {
             admission = replica.admission();
             Progress progress = replica.progress();
             isServing = progress.isCurrent();
+            peersAhead = progress.peersAhead();
             relays = progress.relays();
         }
     }

@@ -2,10 +2,12 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.replica.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node of four is down for five seconds, and its ledger is as quick as the others'. */
 @Tag("long")
@@ -18,17 +20,42 @@ class ReturnIntoAnOverloadTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "load-13: a snapshot leaves it as far behind as it took, until the load falls",
+            withExceptions = AssertionError.class)
     void andIfTheyHaveNone() {
         assertCaughtUp(0.8);
     }
 
+    @Test
+    void thenItSkipsToWhereItServesAgain() {
+        assertThat(blocksBehindInTheEnd(0.8)).allMatch(blocks -> blocks <= Tuning.CURRENT_LAG_BLOCKS);
+    }
+
+    /** They used to hold their shares back for it, which cost everybody seconds. */
+    @Test
+    void theOthersDoNotSlowDownForIt() {
+        var open = new ArrayList<Long>();
+
+        returning(1.2).run(SECONDS, second -> open.add(second.open()));
+
+        assertThat(open.subList(12, SECONDS)).allMatch(requests -> requests < 100);
+    }
+
     private static void assertCaughtUp(double appliedShare) {
-        var blocksBehind = new ArrayList<Long>();
-        new Script(4)
+        assertThat(blocksBehindInTheEnd(appliedShare)).anyMatch(blocks -> blocks < 10);
+    }
+
+    private static Script returning(double appliedShare) {
+        return new Script(4)
                 .withStandIns()
                 .withLedgersThatApply(appliedShare)
-                .during(3, 8, new SimFault.Crash(List.of(0), false))
-                .run(SECONDS, second -> blocksBehind.add(second.highestHeight() - second.lowestHeight()));
-        assertThat(blocksBehind.subList(SECONDS - 5, SECONDS)).anyMatch(blocks -> blocks < 10);
+                .during(3, 8, new SimFault.Crash(List.of(0), false));
+    }
+
+    private static List<Long> blocksBehindInTheEnd(double appliedShare) {
+        var blocksBehind = new ArrayList<Long>();
+        returning(appliedShare).run(SECONDS, second -> blocksBehind.add(second.highestHeight() - second.lowestHeight()));
+        return blocksBehind.subList(SECONDS - 5, SECONDS);
     }
 }

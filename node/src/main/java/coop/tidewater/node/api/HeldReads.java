@@ -7,15 +7,34 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Reads that ask for a position which this node has not reached. A client often has its receipt from a node that is a
  * moment ahead, so they wait briefly before they are refused.
  */
 final class HeldReads {
+    private static final class HeldRead {
+        final Ticket ticket;
+        boolean isHedged;
+        private boolean hasEnded;
+
+        HeldRead(Ticket ticket) {
+            this.ticket = ticket;
+        }
+
+        /** Only the first end counts: the peer's answer, or this node's own. */
+        void end(Consumer<Ticket> answering) {
+            if (!hasEnded) {
+                hasEnded = true;
+                answering.accept(ticket);
+            }
+        }
+    }
+
     private final Ledger ledger;
     private final Executor deskThread;
-    private final Queue<Ticket> held = new PriorityQueue<>(Comparator.comparingLong(HeldReads::positionNeeded));
+    private final Queue<HeldRead> held = new PriorityQueue<>(Comparator.comparingLong(read -> positionNeeded(read.ticket)));
 
     HeldReads(Ledger ledger, Executor deskThread) {
         this.ledger = ledger;
@@ -35,28 +54,41 @@ final class HeldReads {
     /** Any thread may call this. */
     void hold(Ticket ticket) {
         deskThread.execute(() -> {
-            held.add(ticket);
+            held.add(new HeldRead(ticket));
             release();
         });
     }
 
     /** On the desk's thread, after every block. */
     void release() {
-        while (!held.isEmpty() && positionNeeded(held.element()) <= position()) {
-            held.remove().readAgain();
+        while (!held.isEmpty() && positionNeeded(held.element().ticket) <= position()) {
+            held.remove().end(Ticket::readAgain);
         }
+    }
+
+    /** On the desk's thread. */
+    void hedge(Relay relay) {
+        relay.hedge(
+                held.stream()
+                        .filter(read -> !read.isHedged
+                                && !read.ticket.caller().isPeer()
+                                && Relay.isRelayable(read.ticket.request())),
+                read -> Hedge.of(
+                        read.ticket.request(),
+                        value -> deskThread.execute(() -> read.end(ticket -> ticket.answer(value)))),
+                read -> read.isHedged = true);
     }
 
     /** On the desk's thread, a few times a second. */
     void review() {
         release();
         long nowNanos = System.nanoTime();
-        held.removeIf(ticket -> {
-            boolean isOver = nowNanos - ticket.arrivalNanos() > Limits.MAX_READ_WAIT.toNanos();
+        held.removeIf(read -> {
+            boolean isOver = nowNanos - read.ticket.arrivalNanos() > Limits.MAX_READ_WAIT.toNanos();
             if (isOver) {
-                refuse(ticket, position());
+                read.end(ticket -> refuse(ticket, position()));
             }
-            return isOver || ticket.caller().isClosed();
+            return isOver || read.ticket.caller().isClosed();
         });
     }
 

@@ -41,7 +41,12 @@ public interface Host {
         return List.of();
     }
 
-    /** Peers that are current, the nearest first, if this node lags and is to relay its clients' requests. */
+    /** Peers that are current, the nearest first, if this node has fallen behind them even by a moment. */
+    default List<Integer> peersAhead() {
+        return List.of();
+    }
+
+    /** The same, if this node is so far behind that it is to relay its clients' requests. */
     default List<Integer> relays() {
         return List.of();
     }

@@ -19,13 +19,18 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Serves the clients of a node that lags, by asking a peer that does not. Only a receipt or a value that this node has verified is
@@ -39,6 +44,7 @@ final class Relay {
     private static final double LINK_SHARE = 0.2;
 
     private static final int PEERS_AT_ONCE = 4;
+    private static final int HEDGES_PER_MESSAGE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Duration SHUNNED = Duration.ofSeconds(10);
     private static final Problem NO_RECEIPT = new Problem(
@@ -82,11 +88,35 @@ final class Relay {
 
     /** Takes what it can of those that are fit, and returns the rest: all, unless the node lags. */
     List<Ticket> take(List<Ticket> turn, Predicate<Request> isFit) {
-        List<Integer> relays = host.relays();
-        if (relays.isEmpty()) {
+        return send(turn, isFit, host.relays());
+    }
+
+    /** Whether the node has fallen behind, so that what waits here should be {@linkplain #hedge hedged}. */
+    boolean isOutrun() {
+        return !host.peersAhead().isEmpty();
+    }
+
+    /** Sends a {@link Hedge} for each of those that wait, until there is no room, and reports each that it has sent. */
+    <T> void hedge(Stream<T> waiting, Function<T, Ticket> hedgeOf, Consumer<T> onSent) {
+        for (Iterator<T> next = waiting.iterator(); next.hasNext() && share.hasRoom(); ) {
+            var turn = new LinkedHashMap<Ticket, T>();
+            while (next.hasNext() && turn.size() < HEDGES_PER_MESSAGE) {
+                T waiter = next.next();
+                turn.put(hedgeOf.apply(waiter), waiter);
+            }
+            send(List.copyOf(turn.keySet()), _ -> true, host.peersAhead()).forEach(turn::remove);
+            if (turn.isEmpty()) {
+                return;
+            }
+            turn.values().forEach(onSent);
+        }
+    }
+
+    private List<Ticket> send(List<Ticket> turn, Predicate<Request> isFit, List<Integer> peers) {
+        if (peers.isEmpty()) {
             return turn;
         }
-        relays = relays.stream()
+        List<Integer> relays = peers.stream()
                 .filter(peer -> !failedNanos.containsKey(peer))
                 .limit(PEERS_AT_ONCE)
                 .toList();

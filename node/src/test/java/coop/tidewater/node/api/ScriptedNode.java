@@ -62,6 +62,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A real ledger behind a real API, in which the test does the ordering and holds all four seats' keys. */
@@ -83,6 +84,8 @@ final class ScriptedNode implements Host, AutoCloseable {
     volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
     volatile boolean full;
+    volatile List<Integer> peersAhead = List.of();
+    volatile Consumer<byte[]> link = _ -> {};
     volatile Executor signatures;
     long timeMillis = 1000;
 
@@ -261,6 +264,16 @@ final class ScriptedNode implements Host, AutoCloseable {
         } else {
             actions.forEach(action -> submitted.add(action.item()));
         }
+    }
+
+    @Override
+    public List<Integer> peersAhead() {
+        return peersAhead;
+    }
+
+    @Override
+    public void tell(int peer, byte[] message) {
+        link.accept(message);
     }
 
     @Override

@@ -11,7 +11,8 @@ import java.util.Optional;
  * @param isCurrent whether the node answers clients: it has heard from enough peers, is close enough to them, and would
  *     sign if they needed it
  * @param isBack whether it also has its copy of every block and post that is not released, so that another node may lose its own
- * @param relays if it lags, peers that could answer its clients sooner, the nearest first
+ * @param peersAhead if it has fallen behind, peers that could answer its clients sooner, the nearest first
+ * @param relays the same if it is seconds behind, and had better leave all answers to them
  * @param waitingFor why the node is not making events, if it is not; or else what it still lacks
  */
 public record Progress(
@@ -29,5 +30,6 @@ public record Progress(
         boolean isCurrent,
         boolean isBack,
         boolean isUplinkCongested,
+        List<Integer> peersAhead,
         List<Integer> relays,
         Optional<String> waitingFor) {}

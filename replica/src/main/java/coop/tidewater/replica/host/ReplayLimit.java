@@ -8,13 +8,27 @@ import coop.tidewater.protocol.block.BlockHeader;
  * @param actions it does if that skips more actions than this
  * @param blocks or more blocks than this
  * @param stuckMillis or if peers have been ahead this long, and none has given it the next block
+ * @param stateActions if it gains nothing by replaying, it skips as few as this: what takes as long as a snapshot of its state
  */
-public record ReplayLimit(long actions, long blocks, int stuckMillis) {
+public record ReplayLimit(long actions, long blocks, int stuckMillis, long stateActions) {
+    private static final double ACTIONS_PER_ACCOUNT = 1.25;
+
     /** Blocks of so many actions take as long to fetch and apply as the hot state of 2 million members does to fetch and load. */
     public static final ReplayLimit STANDARD = new ReplayLimit(2_500_000, 8192, 10_000);
 
     /** An archive wants every block, and leaves a gap only if it can get them from nobody. */
     public static final ReplayLimit ARCHIVE = new ReplayLimit(Long.MAX_VALUE, Long.MAX_VALUE, 120_000);
+
+    public ReplayLimit(long actions, long blocks, int stuckMillis) {
+        this(actions, blocks, stuckMillis, actions);
+    }
+
+    /** For a state of that size. A node that never skips by choice still does not. */
+    public ReplayLimit withAccounts(long accounts) {
+        return actions == Long.MAX_VALUE
+                ? this
+                : new ReplayLimit(actions, blocks, stuckMillis, (long) (ACTIONS_PER_ACCOUNT * (double) accounts));
+    }
 
     public boolean isExceededBetween(BlockHeader own, BlockHeader snapshot) {
         return snapshot.position() - own.position() > actions || snapshot.height() - own.height() > blocks;

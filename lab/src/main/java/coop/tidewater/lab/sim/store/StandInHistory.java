@@ -54,14 +54,16 @@ public final class StandInHistory {
             long busyUntilMicros) {}
 
     private final Genesis genesis;
+    private final int members;
     private final StandInGovernance governance;
     private final BiFunction<Event, Committee, CheckedEvent> check;
     private final Map<Long, Page> pages = new ConcurrentHashMap<>();
     private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
 
     public StandInHistory(
-            Genesis genesis, StandInGovernance governance, BiFunction<Event, Committee, CheckedEvent> check) {
+            Genesis genesis, int members, StandInGovernance governance, BiFunction<Event, Committee, CheckedEvent> check) {
         this.genesis = genesis;
+        this.members = members;
         this.check = check;
         this.governance = governance;
     }
@@ -143,7 +145,7 @@ public final class StandInHistory {
     /** One node's progress through the history. What it has seen certified is on its disk at once. */
     private final class Copy implements NodeLedger {
         private final NavigableMap<Long, CertifiedHeader> certified = new TreeMap<>();
-        private final StandInSnapshots snapshots = new StandInSnapshots();
+        private final StandInSnapshots snapshots = new StandInSnapshots(members);
         private final StandInLines lines =
                 new StandInLines(height -> headerAt(height).actionCount());
         private BlockHeader applied = genesis.header();

@@ -22,18 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's snapshots in a large simulation. They have no contents, but as many pieces, of the same size, as
- * differ among 2 million members of whose actions a tenth are posts; and as at the peak, no two snapshots share a hot piece.
+ * differ among the members, of whose actions a tenth are posts; and as at the peak, no two snapshots share a hot piece.
  */
 final class StandInSnapshots {
     /** Fewer than on a real node, so that a short, light run has a snapshot too. */
     private static final int MAX_BLOCKS_BETWEEN = 20;
 
-    private static final int HOT_PIECES = 2_000;
+    private static final int MEMBERS_PER_PIECE = 1_000;
+    private static final int BYTES_PER_MEMBER = 100;
+    private static final int MEMBERS_PER_MANIFEST_BYTE = 20;
     private static final int ACTIONS_PER_PAGE = 2_560;
     private static final long LONG_ABSENCE_ACTIONS = 48_000_000;
     private static final int MAX_PAGES_ASKED = 256;
-    private static final byte[] PIECE = new byte[100_000];
+    private static final byte[] PAGE = new byte[100_000];
 
+    private final int hotPieces;
+    private final byte[] hotPiece;
+    private final byte[] manifest;
     private final Deque<Anchor> shelfNewestFirst = new ArrayDeque<>();
     private final Set<PieceId> lacking = new HashSet<>();
     private final List<PieceId> unannounced = new ArrayList<>();
@@ -42,6 +47,16 @@ final class StandInSnapshots {
     private long missedActions;
     private int pagesUnasked;
     private boolean isAfresh;
+
+    StandInSnapshots(int members) {
+        hotPieces = Math.ceilDiv(members, MEMBERS_PER_PIECE);
+        hotPiece = new byte[BYTES_PER_MEMBER * Math.min(members, MEMBERS_PER_PIECE)];
+        manifest = new byte[Math.ceilDiv(members, MEMBERS_PER_MANIFEST_BYTE)];
+    }
+
+    private byte[] bytesOf(PieceId id) {
+        return id.kind() == PieceId.Kind.POSTS ? PAGE : id.kind() == PieceId.Kind.MANIFEST ? manifest : hotPiece;
+    }
 
     /** Takes a snapshot if one is due. */
     void certified(CertifiedHeader block) {
@@ -74,7 +89,7 @@ final class StandInSnapshots {
                 ? lacking.isEmpty()
                 : shelfNewestFirst.stream()
                         .anyMatch(block -> block.header().eventsHash().equals(id.root()));
-        return isHeld ? Optional.of(PIECE) : Optional.empty();
+        return isHeld ? Optional.of(bytesOf(id)) : Optional.empty();
     }
 
     Optional<Anchor> target() {
@@ -102,12 +117,12 @@ final class StandInSnapshots {
         if (!lacking.contains(id)) {
             return Delivery.SURPLUS;
         }
-        if (!Arrays.equals(bytes, PIECE)) {
+        if (!Arrays.equals(bytes, bytesOf(id))) {
             return Delivery.FORGED;
         }
         lacking.remove(id);
         if (id.kind() == PieceId.Kind.MANIFEST) {
-            IntStream.range(0, HOT_PIECES).forEach(piece -> need(new PieceId(PieceId.Kind.ACCOUNTS, piece, id.root())));
+            IntStream.range(0, hotPieces).forEach(piece -> need(new PieceId(PieceId.Kind.ACCOUNTS, piece, id.root())));
         } else if (target != null && lacking.isEmpty()) {
             shelve(target);
             target = null;
