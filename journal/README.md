@@ -73,6 +73,10 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [411](411-checks-by-age-and-ring.md) Which signature is checked next
 - [412](412-the-door-and-the-generator.md) What four real nodes were waiting for
 - [413](413-twice-the-peak.md) Twice the peak, and a gentler pay run
+- [540](540-the-pledges-stopped-honest-nodes.md) The pledges stopped honest nodes
+- [541](541-copies-in-a-backlog.md) Copies in a backlog
+- [542](542-nobody-waits-for-a-slow-node.md) Nobody waits for a slow node
+- [543](543-a-slow-nodes-members.md) A slow node's members
 
 ## The ledger
 
@@ -384,7 +388,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [load-10](load-10-the-runner-collapsed.md) In an overload the runner collapsed, and the nodes stood idle
 - [load-11](load-11-archives-went-unchecked.md) The runner did not look at its archives
 - [load-12](load-12-a-dawdler-holds-an-archive-back.md) A node that dawdled could hold an archive back for good
-- [load-13](load-13-a-return-into-an-overload.md) A node that returned into an overload did not catch up until it ended
+- [load-13](load-13-a-return-into-an-overload.md) A node that returned into an overload did not catch up until it ended. Open
 - [load-14](load-14-a-few-members-spend-the-coops-budget.md) A few members could spend their co-op's whole budget
 - [load-15](load-15-a-steward-spends-the-coops-budget.md) A steward, or many members, can spend their own co-op's budget
 - [load-16](load-16-repeats-took-the-doors.md) In an overload repeats took the doors' time, and the oldest actions were given up

@@ -18,3 +18,6 @@ that lag as any other, so the queue stays in the backlogs, where it is fair. A l
 
 **Cost.** Where the ledger's thread is the limit, up to two fifths of the goodput while a node catches up. In that test the p99 is 23 s, and was 14. One liar that pretends to replay, or one node that is too slow ever to catch up,
 could have that cost paid for ever, until [load-17](load-17-a-liar-that-replays-for-ever.md) rationed it. A node with less than three fifths of the others' speed still stays behind until the load falls.
+
+**Open again, in a milder form.** That fix held up 300 real nodes for the sake of twenty, and is gone. The node now skips to a snapshot, and serves, but stays as far behind as that took ([542](542-nobody-waits-for-a-slow-node.md)).
+`andIfTheyHaveNone` is expected to fail.

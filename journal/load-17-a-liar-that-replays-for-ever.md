@@ -11,3 +11,5 @@ Found by a tester, in the simulator, in the fix of [load-13](load-13-a-return-in
 **Test.** `SharePacerTest.aLiarThatReplaysForEverHoldsUpAThirtiethOfTheBlocks`, seen to fail first. The tester's run of 75 s lies within the ration, and so is unchanged.
 
 **Cost.** A node that must gain more than 80 s on an overloaded network, or that returns after a liar has spent the ration, gains only that fiftieth until the load falls.
+
+**Since [542](542-nobody-waits-for-a-slow-node.md)** no claim of a peer slows a node at all, and that test has gone with the pacer.

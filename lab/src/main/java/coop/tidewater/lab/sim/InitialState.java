@@ -81,8 +81,7 @@ record InitialState(
 
     /** An outdated state stands for a long absence from the target's peak, however few members the run itself has. */
     private static int membersInSnapshots(Plan plan) {
-        boolean outdates = plan.faultWindows().stream()
-                .anyMatch(window -> window.fault() instanceof SimFault.LostDisk);
+        boolean outdates = plan.faultWindows().stream().anyMatch(window -> window.fault() instanceof SimFault.LostDisk);
         return outdates ? TARGET_MEMBERS : plan.population().members();
     }
 

@@ -222,7 +222,8 @@ final class SimulatedApi {
         });
         BiConsumer<Machine, Client> ask = (peer, asRelay) ->
                 peer.ask(asRelay, api -> api.submit(asRelay, taken.action, true, Optional.empty(), passOn));
-        return taken.waiters.stream().anyMatch(waiter -> relays(peersAhead, waiter.client, taken.action.bytes().length, ask));
+        return taken.waiters.stream()
+                .anyMatch(waiter -> relays(peersAhead, waiter.client, taken.action.bytes().length, ask));
     }
 
     private boolean hedges(Reader reader) {
@@ -235,7 +236,8 @@ final class SimulatedApi {
                 peersAhead,
                 reader.client,
                 READ_BYTES,
-                (peer, asRelay) -> peer.ask(asRelay, api -> api.read(asRelay, reader.query, reader.minPosition, passOn)));
+                (peer, asRelay) ->
+                        peer.ask(asRelay, api -> api.read(asRelay, reader.query, reader.minPosition, passOn)));
     }
 
     private void relayed(int answerBytes, Runnable passOn) {
@@ -363,7 +365,9 @@ final class SimulatedApi {
     /** Those that have been promised an answer. */
     Stream<Client> waitingClients() {
         return Stream.concat(
-                waiting.values().stream().flatMap(taken -> taken.waiters.stream()).map(Waiter::client),
+                waiting.values().stream()
+                        .flatMap(taken -> taken.waiters.stream())
+                        .map(Waiter::client),
                 Stream.concat(heldReads.stream(), hedgedReads.stream()).map(Reader::client));
     }
 

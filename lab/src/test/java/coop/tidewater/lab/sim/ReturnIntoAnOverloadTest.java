@@ -55,7 +55,8 @@ class ReturnIntoAnOverloadTest {
 
     private static List<Long> blocksBehindInTheEnd(double appliedShare) {
         var blocksBehind = new ArrayList<Long>();
-        returning(appliedShare).run(SECONDS, second -> blocksBehind.add(second.highestHeight() - second.lowestHeight()));
+        returning(appliedShare)
+                .run(SECONDS, second -> blocksBehind.add(second.highestHeight() - second.lowestHeight()));
         return blocksBehind.subList(SECONDS - 5, SECONDS);
     }
 }

@@ -34,7 +34,8 @@ final class HeldReads {
 
     private final Ledger ledger;
     private final Executor deskThread;
-    private final Queue<HeldRead> held = new PriorityQueue<>(Comparator.comparingLong(read -> positionNeeded(read.ticket)));
+    private final Queue<HeldRead> held =
+            new PriorityQueue<>(Comparator.comparingLong(read -> positionNeeded(read.ticket)));
 
     HeldReads(Ledger ledger, Executor deskThread) {
         this.ledger = ledger;

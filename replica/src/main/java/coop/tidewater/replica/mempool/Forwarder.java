@@ -216,7 +216,8 @@ public final class Forwarder {
         for (Forwardee from : forwardees.values()) {
             from.unseen.removeIf(batch -> {
                 // In a stall every creator runs out of credit, so that time is not held against one.
-                long arrivedMillis = Math.max(batch.sentMillis, stalledMillis) + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);
+                long arrivedMillis =
+                        Math.max(batch.sentMillis, stalledMillis) + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS);
                 boolean isDue = now > arrivedMillis + patienceMillis;
                 // A node that only follows blocks sees no events, and must take the batch for delivered.
                 if (hasShownUp(batch) || (isDue && view.isBehind())) {

@@ -29,13 +29,14 @@ class ForwarderTest {
     private final List<Outgoing> givenBack = new ArrayList<>();
     private final Mempool.View view =
             new Mempool.View(node.roster, 5, 3, () -> 0, false, true, peer -> peer.id == FORWARDEE);
+    private Uplink uplink;
     private Forwarder forwarder;
 
     @BeforeEach
     void start() {
         var tempo = new Tempo();
         tempo.keep(Pace.standard(SEATS), SEATS);
-        var uplink = new Uplink(node.sendQueue, tempo, node);
+        uplink = new Uplink(node.sendQueue, tempo, node);
         uplink.pushesTo(SEATS - 1, SEATS);
         forwarder = new Forwarder(node.peers, node, node.counters, uplink, seen, delivered::add, givenBack::add);
     }
@@ -86,6 +87,28 @@ class ForwarderTest {
 
         node.pass(5_000);
         forwarder.review(view);
+
+        assertThat(givenBack).isEmpty();
+    }
+
+    @Test
+    void norForTheTimeOfAStallOnceItEnds() {
+        forwardAllThatFits();
+        node.pass(5_000);
+
+        othersCarry();
+
+        assertThat(givenBack).isEmpty();
+    }
+
+    @Test
+    void aForwardeeHasLongerWhenEventsAreFull() {
+        forwardAllThatFits();
+        node.pass(node.peers.get(FORWARDEE).roundTripMillis() + QUEUED_MILLIS + 1);
+        Payload payload = Payload.of(List.of(new Item(new byte[10_000])));
+        IntStream.range(0, 2_500).forEach(_ -> uplink.sawPayload(payload));
+
+        othersCarry();
 
         assertThat(givenBack).isEmpty();
     }

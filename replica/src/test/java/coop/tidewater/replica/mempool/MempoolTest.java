@@ -3,11 +3,13 @@ package coop.tidewater.replica.mempool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.wire.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,27 @@ class MempoolTest {
         }
 
         assertThat(carried).containsExactly(1, 0, 1);
+    }
+
+    @Test
+    void norIsOneThatAnotherEventCarriesWhileItWaits() {
+        for (boolean insists : List.of(false, true)) {
+            var node = new TestNode(4);
+            var seen = new SeenCache();
+            var uplink = new Uplink(node.sendQueue, new Tempo(), node);
+            var forwarded = new ForwardedActions(node.peers, node.effects, node, node.counters, uplink, seen);
+            List<Item> items = List.of(item(1));
+            var batch = new Message.ForwardBatch(0, items, insists);
+            forwarded.receive(1, batch, true);
+            forwarded.screened(batch, items);
+            var payload = new HashSet<Item>();
+
+            seen.note(Payload.of(items));
+            forwarded.unload(payload, Item.MAX_BYTES, Item.MAX_BYTES);
+
+            assertThat(payload).hasSize(insists ? 1 : 0);
+            assertThat(forwarded.sizeBytes()).isZero();
+        }
     }
 
     private static Item item(int number) {

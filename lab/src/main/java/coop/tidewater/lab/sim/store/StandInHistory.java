@@ -61,7 +61,10 @@ public final class StandInHistory {
     private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
 
     public StandInHistory(
-            Genesis genesis, int members, StandInGovernance governance, BiFunction<Event, Committee, CheckedEvent> check) {
+            Genesis genesis,
+            int members,
+            StandInGovernance governance,
+            BiFunction<Event, Committee, CheckedEvent> check) {
         this.genesis = genesis;
         this.members = members;
         this.check = check;
