@@ -115,6 +115,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [440](440-room-on-the-disks.md) Room on the disks
 - [441](441-archives.md) Archives
 - [442](442-erasing-for-real.md) Erasing for real
+- [500](500-an-epoch-is-named-by-the-block-that-began-it.md) An epoch is named by the block that began it
+- [501](501-which-history-wins.md) Which history wins after a rescue
+- [502](502-an-alarm-and-old-keys.md) A forgery's alarm, and the end of old keys
 - [530](530-how-many-archives-release.md) How many archives release history
 - [531](531-four-wrong-answers-about-history.md) Four wrong answers about history: an erasure that was given up, fast clocks, a space's feed, and an audit
 - [532](532-an-attestation-names-its-epoch.md) An attestation names its epoch
@@ -234,7 +237,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [archive-17](archive-17-the-block-in-a-restarts-place.md) The block whose place a restart had taken was still believed
 - [archive-18](archive-18-an-audit-of-a-damaged-catalogue.md) `commons audit` passed an archive whose catalogue of lines was damaged
 - [archive-19](archive-19-an-abandoned-epoch-in-an-archive.md) An archive kept the blocks of an epoch that a rescue had abandoned, and attested to them
-- [archive-20](archive-20-a-block-of-an-abandoned-epoch.md) A block of an epoch that a rescue has abandoned is still believed. Open
+- [archive-20](archive-20-a-block-of-an-abandoned-epoch.md) A block of an epoch that a rescue has abandoned was still believed
 - [clients-1](clients-1-page-forgets-after-a-crash.md) A browser that was killed forgot its new key, and its waiting payment
 - [clients-2](clients-2-overlapping-repeats.md) A payment that was repeated in two terminals was made twice
 - [clients-3](clients-3-old-action-stands-in.md) An action whose answer was once lost stood in for a later one
@@ -474,7 +477,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rescue-21](rescue-21-lost-ledgers-answer-from-the-past.md) Nodes that had lost only their ledgers answered from the past
 - [rescue-22](rescue-22-a-late-disk-keeps-an-abandoned-branch.md) A disk that turned up after a rescue served the blocks which that had given up
 - [rescue-23](rescue-23-a-new-ledgers-folder.md) A ledger on a new disk did not outlast a loss of power
-- [rescue-24](rescue-24-a-late-disk-in-another-epoch-of-the-same-number.md) A late disk whose abandoned blocks change the roster takes its epoch for the network's. Mended in part, and still open
+- [rescue-24](rescue-24-a-late-disk-in-another-epoch-of-the-same-number.md) A late disk whose abandoned blocks change the roster took its epoch for the network's
 - [storage-1](storage-1-skipped-blocks.md) Disks that were replaced one at a time lost every block that no archive had
 - [storage-2](storage-2-attested-but-left-out.md) After a vote to release, an archive attested to up to 63 later blocks that it had left out
 - [storage-3](storage-3-a-vote-ends-the-care-of-history.md) After a vote to release, one failed request made an archive give up all earlier history

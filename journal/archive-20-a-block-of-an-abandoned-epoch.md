@@ -1,6 +1,6 @@
 # archive-20: a block of an epoch that a rescue has abandoned is still believed
 
-Found by a tester, with [archive-19](archive-19-an-abandoned-epoch-in-an-archive.md). **Open.**
+Found by a tester, with [archive-19](archive-19-an-abandoned-epoch-in-an-archive.md). Mended by [500](500-an-epoch-is-named-by-the-block-that-began-it.md) and [501](501-which-history-wins.md); what follows is how it stood before.
 
 **How it shows.** A rescue gives up certified blocks, among them the end of an epoch and some blocks of the next. The rescue then begins another epoch of that number. If enough of the same keys sit in both, the lost blocks' certificates hold under the true roster.
 Whoever kept them can show them, and a client, a node or an archive believes them: a lost receipt, an old balance, or another action at a true receipt's position. A liar can, and so can an archive that ran through the rescue, until it is started again.

@@ -1,6 +1,6 @@
 # rescue-24: a late disk whose abandoned blocks change the roster takes its epoch for the network's
 
-Found by a review of [rescue-22](rescue-22-a-late-disk-keeps-an-abandoned-branch.md), and by a tester who attacked that fix. **Mended in part, and still open.**
+Found by a review of [rescue-22](rescue-22-a-late-disk-keeps-an-abandoned-branch.md), and by a tester who attacked that fix. Mended by [500](500-an-epoch-is-named-by-the-block-that-began-it.md) and [501](501-which-history-wins.md); what follows is how it stood before.
 
 **How it showed.** One ledger held a change of roster, and a post after it. The other three nodes were put back to their backups, and rescued without it. So there were two epochs 1, with the same keys.
 The late node, a real process, said `serving` as soon as it had two links, and the command took its proof of the post that had been given up. No liar was needed.

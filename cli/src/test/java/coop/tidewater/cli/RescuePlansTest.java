@@ -49,6 +49,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
@@ -539,6 +541,38 @@ class RescuePlansTest {
         assertTheLateDiskIsSetAsideUnread();
     }
 
+    /** Its log holds the others' events of the abandoned epoch, in slots that they sign again in the true one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsLogNeitherStallsTheNetworkNorConvictsAnybody(boolean hasTheTrueLedger) throws Exception {
+        rescueWithoutAChangeOfRoster();
+        Folders.delete(node(BEST).data());
+        copy(folder.resolve("late-node"), node(BEST).path());
+        if (hasTheTrueLedger) {
+            lendLedger(node(STALE).data(), BEST);
+        }
+        Files.createDirectories(node(BEST).path().resolve("tmp"));
+        String throughIt =
+                " --node http://" + NodeConfig.read(node(BEST).configFile()).api();
+
+        Process late = node(BEST).start(256, 1);
+        try {
+            whileRunning(List.of(newPayment(), newPayment() + throughIt), BUT_THE_BEST);
+            whileRunning(List.of(newPayment()), STALE, EMPTIED);
+        } finally {
+            late.destroyForcibly().waitFor();
+        }
+
+        try (Ledger ledger = Ledger.open(
+                NodeConfig.read(node(STALE).configFile()).readGenesis(),
+                Optional.empty(),
+                node(STALE).data().resolve("ledger"),
+                Cadence.STANDARD,
+                Ledger.KEEP_ALL_HISTORY)) {
+            assertThat(ledger.governance().convictions()).isEmpty();
+        }
+    }
+
     private static final class ServedWhatWasGivenUp extends AssertionError {
         private static final long serialVersionUID = 1;
 
@@ -561,6 +595,7 @@ class RescuePlansTest {
                         "space post 0 " + POST + " --as alice"),
                 ALL);
         copy(node(BEST).data(), folder.resolve("late"));
+        copy(node(BEST).path(), folder.resolve("late-node"));
         whileRunning(List.of(newPayment(), newPayment()), ALL);
         copy(node(LIAR).data(), folder.resolve("later"));
 
