@@ -13,6 +13,7 @@ import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
@@ -91,7 +92,8 @@ final class FoundingCommands {
                     Path shared,
             @Option(
                             names = "--new-node-key",
-                            description = "The node's key is gone, and you mean to have the others approve a new one.")
+                            description =
+                                    "Have the others approve a new node key. One that is in use is kept until then, and the node destroys it afterwards.")
                     boolean newNodeKey)
             throws IOException {
         require(id >= 0 && id <= Seat.MAX_ID, "--id is from 0 to " + Seat.MAX_ID);
@@ -99,6 +101,10 @@ final class FoundingCommands {
         Wallet wallet = home.wallet();
         NodeFolder node = nodeIn(wallet);
         Path file = wallet.path().resolve(DESCRIPTOR);
+        if (newNodeKey && Files.exists(node.keyFile()) && !node.lastSigned().isNew()) {
+            home.say("The old node key waits in " + new RetiredKeys(node.keyFile()).retire()
+                    + ". The node destroys it once the new one has its seat.");
+        }
         if (!Files.exists(node.keyFile())) {
             require(
                     newNodeKey || !(wallet.hasKey(OPERATOR) || Files.exists(file)),

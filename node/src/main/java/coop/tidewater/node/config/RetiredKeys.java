@@ -1,0 +1,56 @@
+package coop.tidewater.node.config;
+
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.roster.Roster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A node's former keys. They are needed until the new ones have the seat, and a danger from then on: whoever collects a supermajority of
+ * a past roster's block keys can certify another history.
+ */
+public record RetiredKeys(Path keyFile) {
+    private static final String SUFFIX = ".retired";
+
+    /** Makes room for new keys, and gives the file where the present ones wait. */
+    public Path retire() throws IOException {
+        String name = NodeKeys.read(keyFile).nodeKey().publicKey().toString().substring(0, 8);
+        Path waiting = Files.move(keyFile, keyFile.resolveSibling(keyFile.getFileName() + "." + name + SUFFIX));
+        FolderDisk.syncWithItsFolder(waiting);
+        return waiting;
+    }
+
+    /** Overwrites and deletes those that wait, if the present keys have a seat in that roster, and gives their files. */
+    public List<Path> destroyIfReplacedIn(Roster roster) throws IOException {
+        List<Path> waiting;
+        try (Stream<Path> files =
+                Files.list(keyFile.toAbsolutePath().resolveSibling(".").normalize())) {
+            waiting = files.filter(file -> isRetired(String.valueOf(file.getFileName())))
+                    .toList();
+        }
+        if (waiting.isEmpty()
+                || !Files.exists(keyFile)
+                || roster.seats().stream().noneMatch(NodeKeys.read(keyFile)::holds)) {
+            return List.of();
+        }
+        for (Path file : waiting) {
+            // An operator who went back to the old keys may have done so with a link.
+            if (Files.isSameFile(file, keyFile)) {
+                return List.of();
+            }
+            Files.write(file, new byte[Math.toIntExact(Files.size(file))], WRITE, SYNC);
+            Files.delete(file);
+        }
+        return waiting;
+    }
+
+    private boolean isRetired(String name) {
+        return name.startsWith(keyFile.getFileName() + ".") && name.endsWith(SUFFIX);
+    }
+}
