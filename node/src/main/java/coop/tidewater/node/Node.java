@@ -14,6 +14,7 @@ import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
@@ -23,6 +24,7 @@ import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.Replica;
@@ -30,6 +32,7 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.host.Start;
+import coop.tidewater.replica.wire.Message;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -59,6 +62,7 @@ public final class Node implements AutoCloseable {
     private final ReplicaLoop loop;
     private final Host host;
     private final CompletableFuture<Mesh> links = new CompletableFuture<>();
+    private final CompletableFuture<EventRef> forged = new CompletableFuture<>();
     /** The newest first, which is the order of closing. */
     private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
 
@@ -152,7 +156,10 @@ public final class Node implements AutoCloseable {
                 mark -> loop.post(replica -> replica.synced(mark)),
                 lastSigned,
                 data::ownEventIsDurable);
-        var spotChecker = new SpotChecker(network, config.id(), new SecureRandom(), threads::halt);
+        var spotChecker = new SpotChecker(network, config.id(), new SecureRandom(), (event, reason) -> {
+            forged.complete(event);
+            threads.halt(reason);
+        });
         var signatures = new SignaturePool(network, spotChecker, threads.humblePool("signatures", checkers), checkers);
         var applier = new Applier(threads.start("applier"), ledger, signatures, log, loop, api::certified);
 
@@ -211,6 +218,7 @@ public final class Node implements AutoCloseable {
                 .start());
         config.foundingState().ifPresent(folder -> sweeper.also(new FoundingSweeper(folder, ledger)));
         sweeper.also(new LockSweeper(data, ledger));
+        sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
         loop.start(replica, mesh::flush);
         stopwatch.report();
     }
@@ -239,13 +247,16 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private static void halted(String reason, Threads threads, Mesh mesh, DataFolder data) {
+    private void halted(String reason, Threads threads, Mesh mesh, DataFolder data) {
         if (threads.isStartingAgain()) {
             LOG.log(WARNING, "stopping to start again: " + reason);
             mesh.close();
             return;
         }
         LOG.log(ERROR, "HALTED: " + reason);
+        if (forged.isDone()) {
+            mesh.sayLast(new Message.ForgeryAlarm(forged.join()));
+        }
         mesh.close();
         try {
             data.recordHalt(reason);

@@ -119,6 +119,12 @@ final class SignaturePool {
         }
     }
 
+    private record Repute(long epoch, boolean isTrusted, boolean isDoubted) {
+        Repute with(Repute other) {
+            return new Repute(epoch, isTrusted || other.isTrusted, isDoubted || other.isDoubted);
+        }
+    }
+
     private static final Comparator<Check> BY_RANK = Comparator.comparingLong(check -> check.rank);
 
     private final Hash network;
@@ -126,6 +132,9 @@ final class SignaturePool {
     private final Executor threads;
     /** Only events that the graph holds, so the graph's limits are this map's. */
     private final Map<EventRef, Check> checks = new ConcurrentHashMap<>();
+
+    /** Kept for as long as the graph keeps the event, since an alarm may come after it was applied. */
+    private final Map<EventRef, Repute> reputes = new ConcurrentHashMap<>();
 
     private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
     private final Queue<Check> ranked = new PriorityBlockingQueue<>(1, BY_RANK);
@@ -151,8 +160,21 @@ final class SignaturePool {
     void trust(Event event, Committee committee) {
         Check check = checks.computeIfAbsent(event.ref(), _ -> new Check(event, committee, 0, () -> {}));
         check.isTrusted = true;
+        note(event, committee, new Repute(event.epoch(), true, false));
         if (check.owner == null) {
             offer(urgent, check);
+        }
+    }
+
+    /** A forgery in an event that is not trusted only convicts its creator, so no liar can halt a node by this. */
+    void doubt(Event event, Committee committee) {
+        note(event, committee, new Repute(event.epoch(), false, true));
+    }
+
+    private void note(Event event, Committee committee, Repute news) {
+        Repute now = reputes.merge(event.ref(), news, Repute::with);
+        if (now.isTrusted && now.isDoubted) {
+            offer(urgent, () -> spotChecker.checkAll(event, committee));
         }
     }
 
@@ -212,6 +234,9 @@ final class SignaturePool {
         checks.values()
                 .removeIf(check ->
                         check.event.epoch() < epoch || (check.event.epoch() == epoch && check.event.round() < round));
+        reputes.entrySet()
+                .removeIf(entry -> entry.getValue().epoch < epoch
+                        || (entry.getValue().epoch == epoch && entry.getKey().round() < round));
         // Threads that stay busy never reach the last ranks, where a finished task would keep its actions.
         ranked.removeIf(Check::isOver);
         urgent.removeIf(work -> work instanceof Check check && check.isOver());

@@ -1,19 +1,22 @@
 package coop.tidewater.node;
 
+import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
  * Checks a random one in a hundred of the signatures that this node takes on others' word. While fewer than a third lie
  * it can find nothing. A bad one means that a third have vouched for a forgery, so that no promise holds any longer,
- * and the node halts: it must not help to certify whatever else they have forged.
+ * and the node halts: it must not help to certify whatever else they have forged. Its peers are told, and check all of that event.
  */
 final class SpotChecker {
     private static final int ONE_IN = 100;
@@ -21,12 +24,12 @@ final class SpotChecker {
     private final Hash network;
     private final int self;
     private final RandomGenerator secret;
-    private final Consumer<String> halt;
+    private final BiConsumer<EventRef, String> halt;
     private final LongAdder checked = new LongAdder();
     private final LongAdder forged = new LongAdder();
 
     /** @param secret is used by any thread; whoever could predict it could forge just the actions that go unchecked */
-    SpotChecker(Hash network, int self, RandomGenerator secret, Consumer<String> halt) {
+    SpotChecker(Hash network, int self, RandomGenerator secret, BiConsumer<EventRef, String> halt) {
         this.network = network;
         this.self = self;
         this.secret = secret;
@@ -42,15 +45,21 @@ final class SpotChecker {
         return action -> dice.nextInt(ONE_IN) != 0 || verifies(action, event);
     }
 
+    void checkAll(Event trusted, Committee committee) {
+        CheckedEvent.of(trusted, committee, action -> verifies(action, trusted));
+    }
+
     private boolean verifies(Action action, Event event) {
         checked.increment();
         if (action.verifies(network)) {
             return true;
         }
         forged.increment();
-        halt.accept("a third of the nodes vouched for a forged signature: action " + action.id() + " of account "
-                + action.signer() + ", in " + event + " of epoch " + event.epoch()
-                + ". Keep the data folder, and tell the other operators");
+        halt.accept(
+                event.ref(),
+                "a third of the nodes vouched for a forged signature: action " + action.id() + " of account "
+                        + action.signer() + ", in " + event + " of epoch " + event.epoch()
+                        + ". Keep the data folder, and tell the other operators");
         return false;
     }
 

@@ -35,7 +35,7 @@ class CollusionTest {
     @Test
     void aNodeThatFindsAForgeryAmongWhatItTrustsHaltsAndSaysWhy(@TempDir Path folder) throws Exception {
         try (var network = new TestNetwork(folder, 4);
-                var _ = start(network, FORGER, forger());
+                var unsuspecting = start(network, FORGER, forger());
                 var _ = start(network, ACCOMPLICE, accomplice())) {
             network.start(0, HONEST);
             network.insist(HONEST, node -> node.submit(network.nextPayment())).join();
@@ -53,6 +53,12 @@ class CollusionTest {
                     .contains("HALTED: a third of the nodes vouched for a forged signature");
             assertThat(metric(network, "commons_spot_check_forgeries_total")).isPositive();
             assertThat(metric(network, "commons_halted")).isOne();
+
+            // The forger samples none of its own events, so only the alarm can halt it.
+            while (!unsuspecting.hasStopped()) {
+                Thread.sleep(100);
+            }
+            assertThat(unsuspecting.status().reason()).contains("vouched for a forged signature");
         }
     }
 

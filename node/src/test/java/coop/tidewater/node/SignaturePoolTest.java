@@ -44,7 +44,7 @@ class SignaturePoolTest {
     private final Queue<Runnable> turns = new ArrayDeque<>();
     private final List<String> halts = new ArrayList<>();
     private final SpotChecker spotChecker =
-            new SpotChecker(NETWORK, ROSTER.seat(1).id(), new SplittableRandom(1), halts::add);
+            new SpotChecker(NETWORK, ROSTER.seat(1).id(), new SplittableRandom(1), (_, reason) -> halts.add(reason));
     private final SignaturePool pool = new SignaturePool(NETWORK, spotChecker, turns::add, THREADS);
     private final List<Event> vouchedFor = new ArrayList<>();
 
@@ -81,7 +81,10 @@ class SignaturePoolTest {
             return 1;
         };
         var starved = new SignaturePool(
-                NETWORK, new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, halts::add), turns::add, 1);
+                NETWORK,
+                new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, (_, reason) -> halts.add(reason)),
+                turns::add,
+                1);
         Event forged = check(0, Hash.ZERO);
         turns.clear();
         starved.check(forged, COMMITTEE, 0, () -> vouchedFor.add(forged));
@@ -144,15 +147,45 @@ class SignaturePoolTest {
     }
 
     @Test
+    void anAlarmHasAllOfATrustedEventCheckedEvenIfItIsApplied() {
+        Event forged = eventOf(0, Hash.ZERO, 1);
+        pool.trust(forged, COMMITTEE);
+        pool.finish(List.of(forged), COMMITTEE);
+        assertThat(halts).as("the sample has missed it").isEmpty();
+
+        pool.doubt(forged, COMMITTEE);
+        takeAllTurns();
+        assertThat(halts).hasSize(1);
+    }
+
+    @Test
+    void butHaltsNobodyWhoDoesNotTrustTheEvent() {
+        Event forged = eventOf(0, Hash.ZERO, 1);
+        pool.doubt(forged, COMMITTEE);
+        takeAllTurns();
+        assertThat(halts).isEmpty();
+
+        pool.trust(forged, COMMITTEE);
+        takeAllTurns();
+        assertThat(halts).hasSize(1);
+    }
+
+    @Test
     void theNodesOwnEventsAreNotCheckedAgain() {
         applyOnTrust(1, NETWORK, 1_000);
         assertThat(spotChecker.checkedCount()).isZero();
     }
 
     private CheckedEvent applyOnTrust(int creator, Hash signedFor, int actions) {
+        Event event = eventOf(creator, signedFor, actions);
+        pool.trust(event, COMMITTEE);
+        return pool.finish(List.of(event), COMMITTEE).getFirst();
+    }
+
+    private static Event eventOf(int creator, Hash signedFor, int actions) {
         Action action = Action.sign(signedFor, 0, KEY, 1, new Operation.Transfer(1, 1));
         Payload payload = Payload.of(Collections.nCopies(actions, action.toItem()));
-        Event event = Event.create(
+        return Event.create(
                 NETWORK,
                 EpochId.first(NETWORK),
                 new Slot(creator, 0, 0),
@@ -160,8 +193,6 @@ class SignaturePoolTest {
                 1,
                 payload,
                 hash -> KEY.sign(hash.bytes()));
-        pool.trust(event, COMMITTEE);
-        return pool.finish(List.of(event), COMMITTEE).getFirst();
     }
 
     private void takeAllTurns() {

@@ -118,6 +118,7 @@ final class Specimens {
                                         EventRequest.any(5),
                                         EventRequest.exactly(event.ref()),
                                         new EventRequest(EventRequest.Kind.AFTER, 5, Hash.ZERO))),
+                        new Message.ForgeryAlarm(new EventRef(new Slot(1, 2, 3), NETWORK)),
                         new Message.Status(
                                 EpochId.first(NETWORK),
                                 7,

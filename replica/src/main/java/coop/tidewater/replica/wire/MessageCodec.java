@@ -36,6 +36,7 @@ final class MessageCodec {
     private static final int CERTIFIED = 13;
     private static final int INVENTORY = 14;
     private static final int PARENTS = 15;
+    private static final int FORGERY_ALARM = 16;
     private static final int QUESTION = 36;
     private static final int ANSWER = 37;
     private static final int ASK_OFFER = 20;
@@ -60,6 +61,7 @@ final class MessageCodec {
                 event.encodeFields(out.octet(event.wholeEvent() == null ? BARE_EVENT : WHOLE_EVENT));
             case Vouch vouch -> vouch.encodeFields(out.octet(VOUCH));
             case Message.ForkAlert alert -> alert.proof().encode(out.octet(FORK_ALERT));
+            case Message.ForgeryAlarm alarm -> alarm.event().encode(out.octet(FORGERY_ALARM));
             case Message.Pull pull -> out.octet(PULL).varint(pull.epoch()).list(pull.wants(), EventRequest::encode);
             case Message.Parents parents -> {
                 parents.child().encode(out.octet(PARENTS));
@@ -134,6 +136,7 @@ final class MessageCodec {
             case WHOLE_EVENT -> CompactEvent.decode(in, network, true);
             case VOUCH -> Vouch.decode(in);
             case FORK_ALERT -> new Message.ForkAlert(ForkProof.decode(in));
+            case FORGERY_ALARM -> new Message.ForgeryAlarm(EventRef.decode(in));
             case PULL -> new Message.Pull(in.varint(), in.list(Message.Pull.MAX_WANTS, EventRequest::decode));
             case PARENTS -> new Message.Parents(EventRef.decode(in), in.list(Roster.MAX_SEATS, Hash::decode));
             case INVENTORY -> new Message.Inventory(in.varint(), decodeTips(in));
