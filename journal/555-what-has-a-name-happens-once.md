@@ -49,3 +49,16 @@ Instead a collection names its month, which is payable while it is that month an
 Missed months are still not made up. Under version 1 tenants paid those by hand, and the ledger cannot know which.
 
 A bounce has a verdict of its own, because lines follow from blocks: giving the payer a line for *insufficient funds* would have changed the lines of version 1's blocks.
+
+## What it costs
+
+Real, on a shared machine at a load of 70 on 32 cores: one thread's CPU time in `Ledger.apply`, in memory, with 2 million members and blocks of 2,000 transfers. Old and new ran in turn.
+
+| | b1de3a53 | Now |
+|---|---|---|
+| An ordinary transfer, median of each run, µs | 6.5, 5.7, 6.9, 6.4 | 5.8, 6.3, 7.8, 5.2 |
+| Loading the state, s | 0.76, 0.77, 0.62, 0.85 | 1.40, 1.20, 1.50, 1.75 |
+| A transfer that is held against 16 mandates with long accented names, µs, one run | 4.8 | 25 |
+
+The first fold ran regular expressions and the normaliser over the whole name, and that last transfer took 309 µs: a few accounts could have slowed every block. It now looks each character up in a table.
+Java 25 and Node agree on every code point below U+20000, each tried in three places of a name.

@@ -80,6 +80,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## The ledger
 
+- [557](557-kinds-and-tables-describe-themselves.md) Kinds of action and tables describe themselves
 - [020](020-used-numbers-as-ranges.md) At most once: used numbers as a bounded set of ranges
 - [021](021-the-state-is-dense-arrays.md) The state is dense arrays, each with a tree and a trailing copy
 - [022](022-checkpoints-and-replay.md) Blocks go to disk at once, the state at checkpoints

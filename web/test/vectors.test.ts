@@ -7,6 +7,8 @@ import { Anchor, applyEdit, EpochEdit, Genesis } from "../src/blocks.ts";
 import {
   foldName,
   Malformed,
+  Operation,
+  paidRequest,
   parseAccountName,
   parseKeyCode,
   type Query,
@@ -18,14 +20,7 @@ import {
 import { changeOf, LineChain, LinePage, openPage } from "../src/lines.ts";
 import { Question, StateProof } from "../src/queries.ts";
 import type { Coop } from "../src/quotas.ts";
-import {
-  type Account,
-  type Governance,
-  nextFreeNumber,
-  type RunRecord,
-  type Space,
-  type WholePost,
-} from "../src/state.ts";
+import { Account, type Governance, nextFreeNumber, type RunRecord, type Space, type WholePost } from "../src/state.ts";
 import { decode, fromHex, hasBit, record, toHex, varint } from "../src/wire.ts";
 import { Federation, rosterOf } from "./federation.ts";
 import { foreseen } from "./forecasts.ts";
@@ -53,6 +48,11 @@ function each(kind: string, check: (vector: Vector) => Promise<unknown>): void {
 }
 
 each("paymentNames", async ({ given }) => foldName(given));
+each("paidRequests", async ({ given }) => {
+  const { payer, request } = decode(record({ payer: Account, request: Operation }), fromHex(given));
+  assert(request.kind === "payRequest");
+  return paidRequest(payer, request) ?? "none";
+});
 each("forecasts", async ({ given }) => foreseen(fromHex(given)));
 each("varints", async ({ given }) => decode(varint, fromHex(given)));
 each("accountNames", async ({ given }) => parseAccountName(given));

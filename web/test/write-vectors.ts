@@ -35,6 +35,9 @@ const WAGES = new PaymentRun(
   })),
 );
 
+/** An account that has changed its key, and paid two requests for 5 to account 9: "Invoice 7" of second 100, and one without a name of 101. */
+const PAYER = `${"00".repeat(33)}60${"11".repeat(8)}${"00".repeat(12)}0002a6cee4bcbcb91c6486a8bbe3b99f0f65`;
+
 const vector = (name: string, given: string | Uint8Array, result = REJECTED) => ({
   name,
   given: typeof given === "string" ? given : toHex(given),
@@ -346,6 +349,12 @@ const vectors = {
     vector("wide forms", "家賃\u3000Ａ１", "家賃a1"),
     vector("what cannot be seen", "\ufeffRe\u00adnt\u200b", "rent"),
     vector("signs", "$1 \\ 🌱", "$1\\🌱"),
+  ],
+  paidRequests: [
+    vector("in another spelling", `${PAYER}23090509494e564f494345203778`, "100"),
+    vector("for another amount", `${PAYER}23090609496e766f696365203764`, "none"),
+    vector("without a name", `${PAYER}2309050065`, "101"),
+    vector("without a name, and later", `${PAYER}2309050066`, "none"),
   ],
   forecasts: forecastVectors(),
   keyCodes: [

@@ -84,6 +84,17 @@ class SharedVectorsTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> paidRequests() {
+        return each("paidRequests", vector -> {
+            var in = new Decoder(bytes(vector.get("given")));
+            return Account.decode(in).requests().find((Operation.PayRequest) Operation.decode(in)).stream()
+                    .mapToObj(Long::toString)
+                    .findAny()
+                    .orElse("none");
+        });
+    }
+
+    @TestFactory
     Stream<DynamicTest> forecasts() {
         return each("forecasts", vector -> {
             var in = new Decoder(bytes(vector.get("given")));

@@ -26,11 +26,12 @@ public record Collected(long month, List<Integer> marks) {
         if (paidMonth != month) {
             return paidMonth < month;
         }
-        List<Integer> ofOthers = payer.monthlies()
-                .filter(other -> markOf(other) != markOf(payment))
-                .map(other -> markOf(other.name(), other.recipient()))
-                .toList();
-        return covers(payment) || marks.stream().anyMatch(mark -> mark < FOLDED && !ofOthers.contains(mark));
+        return covers(payment)
+                || marks.stream()
+                        .anyMatch(mark -> mark < FOLDED
+                                && payer.monthlies()
+                                        .noneMatch(other -> mark == markOf(other.name(), other.recipient())
+                                                && markOf(other) != markOf(payment)));
     }
 
     public Collected with(Mandate.Monthly payment, long paidMonth) {

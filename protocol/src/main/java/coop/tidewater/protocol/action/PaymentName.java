@@ -2,8 +2,8 @@ package coop.tidewater.protocol.action;
 
 import java.text.Normalizer;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** When two spellings name the same run, request or mandate (docs/PROTOCOL.md, "Names"). */
 public final class PaymentName {
@@ -13,15 +13,18 @@ public final class PaymentName {
      */
     private static final Pattern CASED = Pattern.compile(
             "[\\x{0}-\\x{377}\\x{386}\\x{388}-\\x{38a}\\x{38c}\\x{38e}-\\x{3a1}\\x{3a3}-\\x{52f}\\x{531}-\\x{556}"
-                    + "\\x{561}-\\x{587}\\x{10d0}-\\x{10fa}\\x{1c90}-\\x{1cba}\\x{1e00}-\\x{1eff}\\x{ff01}-\\x{ff5e}]+");
+                    + "\\x{561}-\\x{587}\\x{10d0}-\\x{10fa}\\x{1c90}-\\x{1cba}\\x{1e00}-\\x{1eff}\\x{ff01}-\\x{ff5e}]");
 
     private static final Pattern SPACES = Pattern.compile(
-            "[\\x{0}-\\x{20}\\x{7f}-\\x{a0}\\x{ad}\\x{2000}-\\x{200f}\\x{2028}-\\x{202f}\\x{205f}\\x{2060}\\x{3000}\\x{feff}]+");
+            "[\\x{0}-\\x{20}\\x{7f}-\\x{a0}\\x{ad}\\x{2000}-\\x{200f}\\x{2028}-\\x{202f}\\x{205f}\\x{2060}\\x{3000}\\x{feff}]");
 
-    /** "Flat 1 12" is not "Flat 11 2". */
-    private static final Pattern IDLE_SPACE = Pattern.compile("(?<![0-9]) | (?![0-9])");
+    private static final char DOT_ABOVE = 0x307;
 
-    private static final Pattern DOT_ON_I = Pattern.compile("(?<=i)\\x{307}+");
+    /**
+     * What each character becomes, once it has been seen. One transfer may be held against 16 names, and a flood of them must not slow
+     * the blocks. Threads that race here write equal strings.
+     */
+    private static final @Nullable String[] SMALL = new String[Character.MAX_VALUE + 1];
 
     private PaymentName() {}
 
@@ -29,18 +32,48 @@ public final class PaymentName {
         return one.equals(other) || fold(one).equals(fold(other));
     }
 
-    /** The name without its capitals and its spaces. */
+    /** The name without its capitals and its spaces, but for one between two digits: "Flat 1 12" is not "Flat 11 2". */
     public static String fold(String name) {
-        String small = CASED.matcher(name).replaceAll(letters -> Matcher.quoteReplacement(small(letters.group())));
-        return IDLE_SPACE.matcher(SPACES.matcher(small).replaceAll(" ")).replaceAll("");
+        var folded = new StringBuilder(name.length());
+        char last = ' ';
+        boolean isAfterSpace = false;
+        for (int place = 0; place < name.length(); place++) {
+            String small = small(name.charAt(place));
+            for (int part = 0; part < small.length(); part++) {
+                char next = small.charAt(part);
+                if (isAfterSpace && isDigit(last) && isDigit(next)) {
+                    folded.append(' ');
+                }
+                if (next != ' ' && !(next == DOT_ABOVE && last == 'i')) {
+                    folded.append(next);
+                    last = next;
+                }
+                isAfterSpace = next == ' ';
+            }
+        }
+        return folded.toString();
     }
 
-    /** By way of capitals, so that ß is ss. */
-    private static String small(String letters) {
-        String small = Normalizer.normalize(letters, Normalizer.Form.NFKD)
+    private static String small(char letter) {
+        String known = SMALL[letter];
+        if (known == null) {
+            String given = String.valueOf(letter);
+            known = SPACES.matcher(CASED.matcher(given).matches() ? withoutCase(given) : given)
+                    .replaceAll(" ");
+            SMALL[letter] = known;
+        }
+        return known;
+    }
+
+    /** By way of capitals, so that ß is ss, and a final sigma like any other. */
+    private static String withoutCase(String letter) {
+        return Normalizer.normalize(letter, Normalizer.Form.NFKD)
                 .toLowerCase(Locale.ROOT)
                 .toUpperCase(Locale.ROOT)
                 .toLowerCase(Locale.ROOT);
-        return DOT_ON_I.matcher(small.replace('ς', 'σ')).replaceAll("");
+    }
+
+    private static boolean isDigit(char character) {
+        return character >= '0' && character <= '9';
     }
 }
