@@ -19,3 +19,17 @@ FastCSV and fastexcel-reader, Papa Parse and read-excel-file. Our code only says
 **What went wrong on the way.** Once rows may lack their last cells, `1-95,1,200` under `account,credits,note` pays 1. A file with ragged rows is therefore refused if a
 number could have been cut at a comma. read-excel-file reads a failed formula as an empty cell, which would have dropped a reference, and unpacks large parts in a worker
 that the page's policy forbids. So the workbook is unpacked first, which also bounds its size.
+
+**Measured,** on a real machine that was shared and overloaded, three runs each:
+
+| | 10 rows | 300,000 rows |
+|---|---|---|
+| Java reads CSV, in a new JVM | 0.17 to 0.26 s | 1.4 to 1.6 s |
+| Java reads `.xlsx` | 0.43 to 0.58 s | 2.5 to 3.1 s |
+| TypeScript reads CSV, in Node | 0.01 s | 2.6 to 3.2 s |
+| TypeScript reads `.xlsx` | 0.02 s | 9.0 to 10.0 s |
+| `commons pay`, four nodes | 3.6 to 3.8 s | 10.0 to 10.2 s; with references 9.9 to 11.5 s |
+| The same in version 1, a minute later | 3.8 to 4.1 s | 9.2 to 12.4 s |
+
+The page grew from 114 to 144 kB compressed. Of 60 other ways to save or type a pay sheet, 46 give the clean file's rows in both readers, and the rest are refused with their line.
+Those have a wrong or missing amount, a stray row, no rows, an exponent, or `12,000`. None was misread.

@@ -95,6 +95,13 @@ class ContributionTest {
     }
 
     @Test
+    void aSpaceOrAMemberMayBeCalledLikeATotal() throws IOException {
+        write("shared/members.csv", members("Sum,0," + code() + ",1,no\n"));
+        write("shared/spaces.csv", "space,open,admin\nTotals,,Sum\nTotal,,\n");
+        assertThat(found(0)).contains("1 members", "1 spaces");
+    }
+
+    @Test
     void textFilesMayBeAsEditorsLeaveThem() throws IOException {
         String hash = hashIn(found(0));
         Files.writeString(

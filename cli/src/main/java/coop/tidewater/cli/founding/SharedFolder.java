@@ -105,7 +105,7 @@ public record SharedFolder(Path path) {
 
     private static Instant pastTime(String text) {
         try {
-            Instant time = Instant.parse(text);
+            Instant time = Instant.parse(text.replace(' ', 'T'));
             if (time.isAfter(Instant.now()) || time.isBefore(Instant.EPOCH)) {
                 throw new IllegalArgumentException("it must be in the past, and after 1970");
             }
