@@ -44,6 +44,9 @@ final class ReceiptCommand implements Task {
             LedgerClient client = session.client();
             // Any read brings the chain of rosters, which the file includes.
             client.readNewest(new Query.OfGovernance()).join();
+            for (RunFolder folder : folders) {
+                folder.forgetGivenUp(client);
+            }
             Optional<ReceiptFile> ofRow = paymentIn(folders).flatMap(payment -> fetch(client, payment));
             ReceiptFile file = ofRow.isPresent() ? ofRow.get() : fromLog(client, folders);
             file.verify(client.verifier().network());

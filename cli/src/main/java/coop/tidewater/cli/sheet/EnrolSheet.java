@@ -40,6 +40,9 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
                         + " was made with other rows or for another account. To finish it, put the file back as it was. "
                         + RunWish.HOW_TO_BEGIN);
             }
+            // Any answer tells of the rescues that there have been.
+            session.read(new Query.OfAccount(subject.account()));
+            folder.forgetGivenUp(session.client());
             RunPlan plan = folder.plan();
             Optional<Long> finishedMillis = folder.finishedMillis();
             RunResults results = resultsSoFar(folder, plan);
@@ -140,6 +143,7 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
     private Map<PublicKey, Long> enrolledByOtherRuns(RunFolder folder, RunSubject subject) throws IOException {
         var accounts = new HashMap<PublicKey, Long>();
         for (RunFolder other : folder.otherEnrolmentsBy(subject)) {
+            other.forgetGivenUp(session.client());
             ReceiptLog.read(other.receiptsFile(), entry -> {
                 if (entry.action().operation() instanceof Operation.Enrol(NewKey member)) {
                     entry.receipt().outcome().created().ifPresent(account -> accounts.put(member.key(), account));

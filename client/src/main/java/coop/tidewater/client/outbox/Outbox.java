@@ -1,5 +1,7 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.protocol.block.BlockHeader;
+
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -35,16 +37,19 @@ import java.util.stream.Stream;
  * }
  */
 public final class Outbox {
-    private static final String POSITION = "position";
-
     private final LedgerClient client;
     private final OutboxFolder folder;
+    private volatile Progress kept;
+
+    /** A rescue may lower the position. */
+    private record Progress(long position, Optional<BlockHeader> lastRestart) {}
 
     /** The client's reads will not go back behind what this folder has seen. */
     public Outbox(LedgerClient client, Path path) throws IOException {
         this.client = client;
         this.folder = new OutboxFolder(path, client.verifier().network());
-        client.haveSeen(folder.update(POSITION, seen -> seen));
+        folder.resume(client);
+ this.kept = new Progress(client.position(), client.lastRestart());
     }
 
     public OutboxFolder folder() {
@@ -53,13 +58,17 @@ public final class Outbox {
 
     /** For before anything proved is shown or saved, since the program may be killed at any moment. */
     public void keepPosition() throws IOException {
-        folder.update(POSITION, seen -> Math.max(seen, client.position()));
+        var now = new Progress(client.position(), client.lastRestart());
+        if (!now.equals(kept)) {
+            folder.keepBookmark(client);
+            kept = now;
+        }
     }
 
     /** Gives the first of them. Another program may have signed with the ledger's next number, and not have its receipt yet. */
     public long reserveNumbers(long account, SigningKey key, int count) throws IOException {
         long free = client.member(account, key).join().nextNumber();
-        return folder.update("next-number-of-" + account, taken -> Math.max(taken, free) + count) - count;
+        return folder.reserveNumbers(account, free, count);
     }
 
     /**
@@ -124,7 +133,9 @@ public final class Outbox {
     /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
     public Sent send(Action action) throws IOException {
         boolean isEarlier = !folder.keep(action);
-        return new Sent(action, receiptIn(new Dispatch(client, action).send(), action), isEarlier);
+        Receipt receipt = receiptIn(new Dispatch(client, action).send(), action);
+        reopenIfGivenUp(action.signer(), action.operation());
+        return new Sent(action, receipt, isEarlier);
     }
 
     /**
@@ -148,7 +159,23 @@ public final class Outbox {
     }
 
     private List<Action> pendingFor(Intention intent) throws IOException {
+        if (folder.lastDone(intent.account(), intent.operation()).isPresent()) {
+            // Any answer tells of the rescues that there have been since.
+            client.readNewest(new Query.OfAccount(intent.account())).join();
+            reopenIfGivenUp(intent.account(), intent.operation());
+        }
         return folder.pending(intent::isMetBy);
+    }
+
+    /** The lost action may have hidden an earlier, equal one that still stands. Both are then settled again. */
+    private void reopenIfGivenUp(long account, Operation operation) throws IOException {
+        Optional<Sent> lost = folder.lastDone(account, operation).filter(last -> client.isGivenUp(last.receipt().block()));
+        if (lost.isPresent()) {
+            Optional<Action> standing = folder.closed(action -> action.signer() == account && Intention.asksFor(action, operation)).stream()
+                    .filter(action -> Sent.successOf(action, Fate.of(client, action)).isPresent())
+                    .findFirst();
+            folder.reopen(lost.get(), standing);
+        }
     }
 
     private Action sign(Intention intent) throws IOException {

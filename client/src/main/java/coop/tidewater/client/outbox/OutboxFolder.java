@@ -1,5 +1,7 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.LedgerClient;
+
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
@@ -41,6 +43,7 @@ public record OutboxFolder(Path path, Hash network) {
     private static final String SUFFIX = ".action";
     private static final String PENDING = "pending";
     private static final String CLOSED = "closed";
+    private static final String BOOKMARK = "bookmark";
 
     public interface Step<T> {
         T take() throws IOException;
@@ -75,12 +78,16 @@ public record OutboxFolder(Path path, Hash network) {
 
     /** The newest first. Their programs may have failed, or may still be at work. */
     public List<Action> pending(Predicate<Action> isMeant) throws IOException {
-        return inTurn(path, () -> pendingInTurn(isMeant));
+        return inTurn(path, () -> actionsIn(PENDING, isMeant));
     }
 
-    private List<Action> pendingInTurn(Predicate<Action> isMeant) throws IOException {
+    List<Action> closed(Predicate<Action> isMeant) throws IOException {
+        return inTurn(path, () -> actionsIn(CLOSED, isMeant));
+    }
+
+    private List<Action> actionsIn(String folder, Predicate<Action> isMeant) throws IOException {
         var found = new ArrayList<Action>();
-        try (var files = Files.newDirectoryStream(Files.createDirectories(path.resolve(PENDING)), "[!.]*" + SUFFIX)) {
+        try (var files = Files.newDirectoryStream(Files.createDirectories(path.resolve(folder)), "[!.]*" + SUFFIX)) {
             for (Path file : files) {
                 found.add(read(file, Action::of));
             }
@@ -118,7 +125,7 @@ public record OutboxFolder(Path path, Hash network) {
             throws IOException {
         return inTurn(path, () -> {
             Set<Hash> ids = known.stream().map(Action::id).collect(Collectors.toSet());
-            return pendingInTurn(isEqual).stream().map(Action::id).allMatch(ids::contains)
+            return actionsIn(PENDING, isEqual).stream().map(Action::id).allMatch(ids::contains)
                     && positionOf(lastDone(action.signer(), action.operation())) == positionOf(last)
                     && keepInTurn(action);
         });
@@ -160,7 +167,7 @@ public record OutboxFolder(Path path, Hash network) {
     }
 
     /** For one whose block a rescue has given up. It is pending before it is no longer done, so nobody finds it in neither place. */
-    void reopen(Sent lost) throws IOException {
+    void reopen(Sent lost, Optional<Action> earlier) throws IOException {
         Action action = lost.action();
         inTurn(path, () -> {
             if (lastDone(action.signer(), action.operation())
@@ -170,6 +177,9 @@ public record OutboxFolder(Path path, Hash network) {
                             .equals(lost.receipt().block().header()))
                     .isPresent()) {
                 writePending(action);
+                if (earlier.isPresent()) {
+                    writePending(earlier.get());
+                }
                 Files.delete(lastDoneFile(action.signer(), action.operation()));
             }
             return action;
@@ -181,18 +191,45 @@ public record OutboxFolder(Path path, Hash network) {
         inTurn(path, () -> Files.deleteIfExists(in(PENDING, action)));
     }
 
-    /** Changes a number that is remembered from one program to the next, and gives its new value. */
-    long update(String name, LongUnaryOperator change) throws IOException {
-        Path file = seen(name);
+    /** Gives the first of them. */
+    long reserveNumbers(long account, long firstFree, int count) throws IOException {
+        Path file = seen("next-number-of-" + account);
         return inTurn(path, () -> {
-            long before =
-                    Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
-            long after = change.applyAsLong(before);
-            if (after != before) {
-                WholeFile.write(file, after + "\n");
-            }
-            return after;
+            long first = Math.max(numberIn(file), firstFree);
+            WholeFile.write(file, (first + count) + "\n");
+            return first;
         });
+    }
+
+    /** Version 1 kept a bare position. */
+    void resume(LedgerClient client) throws IOException {
+        if (!addBookmarkTo(client)) {
+            client.haveSeen(numberIn(seen("position")));
+        }
+    }
+
+    void keepBookmark(LedgerClient client) throws IOException {
+        inTurn(path, () -> {
+            // Another program may have seen more since this one began.
+            addBookmarkTo(client);
+            WholeFile.write(seen(BOOKMARK), client.bookmark());
+            return client;
+        });
+    }
+
+    private boolean addBookmarkTo(LedgerClient client) throws IOException {
+        try {
+            client.resume(Files.readAllBytes(seen(BOOKMARK)));
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (MalformedException e) {
+            throw new IOException(seen(BOOKMARK) + " is damaged. Remove it: the next read may then be older than the last", e);
+        }
+    }
+
+    private static long numberIn(Path file) throws IOException {
+        return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
     }
 
     private Path seen(String name) {

@@ -1,0 +1,76 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.lab.disk.Folders;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
+import java.util.List;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.node.config.NodeFolder;
+import java.nio.file.Path;
+import coop.tidewater.protocol.crypto.SigningKey;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A member's folder has seen blocks that a rescue then gives up. */
+@Tag("long")
+@Timeout(300)
+class FolderAfterARescueTest {
+    private static final String PAY = "pay bob 700 --as alice";
+    private static final String RUN = "pay @run.csv --run May --as alice";
+
+    @Test
+    void itReadsAndPaysAgainAndCallsNothingDoneThatIsLost(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder)) {
+            String code = NewKey.forEnrolment(SigningKey.generate()).code();
+            Files.writeString(folder.resolve("run.csv"), "account,credits\n2-92,30\n");
+            Files.writeString(folder.resolve("new.csv"), "code\n" + code + "\n");
+            network.succeeds("pay steward 1 --as alice --node " + network.config().api());
+            network.stopFirst();
+            List.of("pay steward 2 --as alice", PAY, RUN, "enrol @new.csv --as steward", "pay steward 3 --as alice", "pay steward 4 --as alice").forEach(network::succeeds);
+            rescueFromTheFirstDisk(network);
+
+            assertThat(network.succeeds("balance alice")).contains("has 999 credits");
+            assertThat(network.fails("pay steward 1 --as alice")).contains("That is done", "--again 1");
+            assertThat(network.fails("receipt May 5 @row.receipt")).contains("has no receipt");
+            network.succeeds("pay steward 8 --as alice");
+
+            assertThat(network.fails(PAY)).contains("Position 4:", "--again 4");
+            assertThat(network.fails(PAY)).contains("--again 4");
+            assertThat(network.succeeds("balance bob")).contains("has 1,700 credits");
+            assertThat(network.succeeds(RUN)).contains("1 of 1 rows done");
+            assertThat(network.succeeds("balance carol")).contains("has 1,030 credits");
+            // It comes back at a lower position than the one that was lost.
+            assertThat(network.fails("pay steward 4 --as alice")).contains("--again 7");
+            network.succeeds("enrol @new.csv --as steward");
+            String account = Files.readAllLines(folder.resolve("net/runs/new.csv/results.csv")).getLast().split(",", -1)[1];
+            assertThat(network.succeeds("account " + account)).contains(code.substring(0, 64));
+            assertThat(network.succeeds("balance alice")).contains("has 257 credits");
+        }
+    }
+
+    private static void rescueFromTheFirstDisk(SmallNetwork network) throws Exception {
+        network.close();
+        List<NodeFolder> nodes = IntStream.range(0, 4).mapToObj(id -> new NodeFolder(network.files.path().resolveSibling("node" + id))).toList();
+        for (NodeFolder lost : nodes.subList(1, 4)) {
+            Folders.delete(lost.data());
+            Files.delete(lost.lastSigned().file());
+        }
+        String copy = Files.createDirectories(nodes.get(1).data()).toString();
+        assertThat(new ProcessBuilder("cp", "-R", network.files.data().resolve("ledger").toString(), copy).start().waitFor()).isZero();
+        nodes.forEach(node -> step(network, node, "offer"));
+        String said = step(network, network.files, "plan").strip();
+        String plan = said.substring(said.lastIndexOf(' ') + 1);
+        for (String name : List.of("endorse --epoch 0", "lock", "sign", "finish")) {
+            nodes.forEach(node -> step(network, node, name + " --plan " + plan));
+        }
+        network.startAll(Duration.ZERO);
+    }
+
+    private static String step(SmallNetwork network, NodeFolder node, String name) {
+        return network.succeeds("rescue " + name + " " + node.configFile() + " @rescue");
+    }
+}
