@@ -180,7 +180,7 @@ final class MemberCommands {
                 var whole = ReceiptFile.fromBytes(bytes);
                 Roster roster = whole.verify(network);
                 CertifiedHeader block = whole.receipt().block();
-                return "%s\nIt is in block %d of %s, which %d of %d nodes signed."
+                return "%s\nIt is in block %d of %s, which %d of %d nodes signed. Only a rescue of the network can have undone that."
                         .formatted(
                                 Words.of(whole.transaction(), whole.receipt()),
                                 block.header().height(),

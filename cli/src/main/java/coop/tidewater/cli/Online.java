@@ -4,6 +4,7 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Patience;
+import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,13 @@ final class Online {
     @Option(names = "--accept-old", description = "If no node proves a current answer, show the newest, with its age.")
     private boolean acceptsOld;
 
+    @Option(
+            names = "--trust-restart",
+            paramLabel = "HASH",
+            description =
+                    "Follow the rescue that an error has named. Confirm its hash with your co-op first. Once is enough.")
+    private List<String> trustedRestarts = new ArrayList<>();
+
     Home home() {
         return home;
     }
@@ -55,8 +63,10 @@ final class Online {
     }
 
     private Session open(Patience patience, boolean mayBeOld) throws IOException {
+        List<Hash> restarts = trustedRestarts.stream().map(Hash::fromHex).toList();
         var session =
                 new Session(home, network(), patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
+        restarts.forEach(session.client().verifier()::trustRestart);
         if (nodes.isEmpty()) {
             session.client().alsoUse(home.wallet().discovered());
         }

@@ -1,19 +1,20 @@
 package coop.tidewater.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coop.tidewater.lab.disk.Folders;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.util.List;
-import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.node.config.NodeFolder;
-import java.nio.file.Path;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A member's folder has seen blocks that a rescue then gives up. */
 @Tag("long")
@@ -28,9 +29,17 @@ class FolderAfterARescueTest {
             String code = NewKey.forEnrolment(SigningKey.generate()).code();
             Files.writeString(folder.resolve("run.csv"), "account,credits\n2-92,30\n");
             Files.writeString(folder.resolve("new.csv"), "code\n" + code + "\n");
-            network.succeeds("pay steward 1 --as alice --node " + network.config().api());
+            network.succeeds(
+                    "pay steward 1 --as alice --node " + network.config().api());
             network.stopFirst();
-            List.of("pay steward 2 --as alice", PAY, RUN, "enrol @new.csv --as steward", "pay steward 3 --as alice", "pay steward 4 --as alice").forEach(network::succeeds);
+            List.of(
+                            "pay steward 2 --as alice",
+                            PAY,
+                            RUN,
+                            "enrol @new.csv --as steward",
+                            "pay steward 3 --as alice",
+                            "pay steward 4 --as alice")
+                    .forEach(network::succeeds);
             rescueFromTheFirstDisk(network);
 
             assertThat(network.succeeds("balance alice")).contains("has 999 credits");
@@ -46,7 +55,9 @@ class FolderAfterARescueTest {
             // It comes back at a lower position than the one that was lost.
             assertThat(network.fails("pay steward 4 --as alice")).contains("--again 7");
             network.succeeds("enrol @new.csv --as steward");
-            String account = Files.readAllLines(folder.resolve("net/runs/new.csv/results.csv")).getLast().split(",", -1)[1];
+            String account = Files.readAllLines(folder.resolve("net/runs/new.csv/results.csv"))
+                    .getLast()
+                    .split(",", -1)[1];
             assertThat(network.succeeds("account " + account)).contains(code.substring(0, 64));
             assertThat(network.succeeds("balance alice")).contains("has 257 credits");
         }
@@ -54,13 +65,22 @@ class FolderAfterARescueTest {
 
     private static void rescueFromTheFirstDisk(SmallNetwork network) throws Exception {
         network.close();
-        List<NodeFolder> nodes = IntStream.range(0, 4).mapToObj(id -> new NodeFolder(network.files.path().resolveSibling("node" + id))).toList();
+        List<NodeFolder> nodes = IntStream.range(0, 4)
+                .mapToObj(id -> new NodeFolder(network.files.path().resolveSibling("node" + id)))
+                .toList();
         for (NodeFolder lost : nodes.subList(1, 4)) {
             Folders.delete(lost.data());
             Files.delete(lost.lastSigned().file());
         }
         String copy = Files.createDirectories(nodes.get(1).data()).toString();
-        assertThat(new ProcessBuilder("cp", "-R", network.files.data().resolve("ledger").toString(), copy).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder(
+                                "cp",
+                                "-R",
+                                network.files.data().resolve("ledger").toString(),
+                                copy)
+                        .start()
+                        .waitFor())
+                .isZero();
         nodes.forEach(node -> step(network, node, "offer"));
         String said = step(network, network.files, "plan").strip();
         String plan = said.substring(said.lastIndexOf(' ') + 1);

@@ -304,6 +304,22 @@ class SheetsTest {
     }
 
     @Test
+    void aRequestIsPaidOnceFromAnyFolderUnlessOneMoreIsAskedFor() throws IOException {
+        String pay = "link pay "
+                + network.succeeds("link request bob 10 --reference eggs").strip() + " 10 --as alice";
+        network.succeeds(pay);
+        assertThat(copyWalletTo("other", "alice").fails("other", pay)).contains("paid already");
+        assertThat(network.fails(pay)).contains("--again 1");
+        network.succeeds(pay + " --again 1");
+        network.fails(pay + " --again 1");
+        // As version 1 paid a request.
+        network.succeeds("pay bob 5 --reference milk --as alice");
+        network.fails("link pay "
+                + network.succeeds("link request bob 5 --reference milk").strip() + " 5 --as alice");
+        assertThat(network.succeeds("balance bob")).contains("1,025 credits");
+    }
+
+    @Test
     void aStatementIsSavedAsCsvOrOfxAndLeadsToItsReceipts() throws IOException {
         network.succeeds("pay alice 30 --as bob --reference =SUM(A1),<b>&");
         network.fails("pay bob 5000 --as alice");

@@ -87,7 +87,12 @@ final class SheetBody {
     /** A payee or a space may be called Total. So where no sum can confirm it, the label must be the only word in its row. */
     private boolean isTotal(SheetLine line) {
         String key = kind.key().map(its -> cell(line, its.column())).orElse("");
-        return (key.isEmpty() ? line.cells().stream() : Stream.of(key)).anyMatch(TOTAL.asMatchPredicate()) && (kind.summed().isPresent() || line.cells().stream().filter(cell -> cell.chars().anyMatch(Character::isLetter)).count() == 1);
+        return (key.isEmpty() ? line.cells().stream() : Stream.of(key)).anyMatch(TOTAL.asMatchPredicate())
+                && (kind.summed().isPresent()
+                        || line.cells().stream()
+                                        .filter(cell -> cell.chars().anyMatch(Character::isLetter))
+                                        .count()
+                                == 1);
     }
 
     private void checkCuts(SheetLine line, char separator) {

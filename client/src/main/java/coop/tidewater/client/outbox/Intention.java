@@ -42,7 +42,7 @@ public record Intention(long account, SigningKey key, Operation operation, Optio
 
     /** Whether the folder keeps such an action for good. */
     public static boolean isRemembered(Operation operation) {
-        return operation.kind().retry() == Retry.ADDS || operation instanceof Operation.Enrol;
+        return retryOf(operation) == Retry.ADDS || operation instanceof Operation.Enrol;
     }
 
     public static boolean asksFor(Action action, Operation operation) {
@@ -69,7 +69,14 @@ public record Intention(long account, SigningKey key, Operation operation, Optio
     }
 
     Retry retry() {
-        return operation.kind().retry();
+        return retryOf(operation);
+    }
+
+    /** A request that equals a paid one may be next month's, so the old receipt must not answer it. */
+    private static Retry retryOf(Operation operation) {
+        return operation instanceof Operation.PayRequest
+                ? Retry.ADDS
+                : operation.kind().retry();
     }
 
     boolean isRemembered() {

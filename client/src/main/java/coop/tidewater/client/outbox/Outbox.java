@@ -1,7 +1,5 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.protocol.block.BlockHeader;
-
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -12,6 +10,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
@@ -49,7 +48,7 @@ public final class Outbox {
         this.client = client;
         this.folder = new OutboxFolder(path, client.verifier().network());
         folder.resume(client);
- this.kept = new Progress(client.position(), client.lastRestart());
+        this.kept = new Progress(client.position(), client.lastRestart());
     }
 
     public OutboxFolder folder() {
@@ -169,11 +168,14 @@ public final class Outbox {
 
     /** The lost action may have hidden an earlier, equal one that still stands. Both are then settled again. */
     private void reopenIfGivenUp(long account, Operation operation) throws IOException {
-        Optional<Sent> lost = folder.lastDone(account, operation).filter(last -> client.isGivenUp(last.receipt().block()));
+        Optional<Sent> lost = folder.lastDone(account, operation)
+                .filter(last -> client.isGivenUp(last.receipt().block()));
         if (lost.isPresent()) {
-            Optional<Action> standing = folder.closed(action -> action.signer() == account && Intention.asksFor(action, operation)).stream()
-                    .filter(action -> Sent.successOf(action, Fate.of(client, action)).isPresent())
-                    .findFirst();
+            Optional<Action> standing =
+                    folder.closed(action -> action.signer() == account && Intention.asksFor(action, operation)).stream()
+                            .filter(action -> Sent.successOf(action, Fate.of(client, action))
+                                    .isPresent())
+                            .findFirst();
             folder.reopen(lost.get(), standing);
         }
     }

@@ -1,7 +1,6 @@
 package coop.tidewater.client.outbox;
 
 import coop.tidewater.client.LedgerClient;
-
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -224,7 +222,8 @@ public record OutboxFolder(Path path, Hash network) {
         } catch (NoSuchFileException _) {
             return false;
         } catch (MalformedException e) {
-            throw new IOException(seen(BOOKMARK) + " is damaged. Remove it: the next read may then be older than the last", e);
+            throw new IOException(
+                    seen(BOOKMARK) + " is damaged. Remove it: the next read may then be older than the last", e);
         }
     }
 
