@@ -11,7 +11,7 @@ its line in the table of retries was lost when that table moved to the client li
 |---|---|
 | One enum with a row for each kind | Short, but a kind is then in two files, and so are the halves of its codec |
 | An annotation on each record | The decoder would be found by reflection |
-| **A `Kind` in each record** | `Operation` grows to some 870 lines. It cannot be split while `Operation.Transfer` is a public name |
+| **A `Kind` in each record** | `Operation` grows to some 950 lines. It cannot be split while `Operation.Transfer` is a public name |
 
 Sealed families (`OfAccess`, `InSpace`, `OfFederation`, `OpensAccount`) keep the rules' exhaustive switches short. `KindTest` asks what the compiler cannot: that a kind is listed, documented and known to TypeScript, and that a new key is proved.
 `credit` and `payments` still default to none, and the TypeScript codecs are still written by hand.
