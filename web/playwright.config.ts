@@ -50,6 +50,7 @@ export default defineConfig({
       },
     },
     { name: "benchmark", testMatch: "*.benchmark.ts", workers: 1 },
+    { name: "capture", testMatch: "capture.ts" },
     { name: "screenshots", testMatch: "screenshots.ts" },
   ],
 });

@@ -12,7 +12,7 @@ import { claimPorts } from "./ports.ts";
 
 const DAY_MILLIS = 86_400_000;
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
-const COMMONS = join(ROOT, "commons");
+const COMMONS = process.env.COMMONS ?? join(ROOT, "commons");
 export const PAGE_ON_DISK = pathToFileURL(
   join(ROOT, "node/src/main/resources/coop/tidewater/node/api/index.html"),
 ).href;
@@ -71,8 +71,9 @@ export class Network {
   }
 
   /** Stops every node, and starts them again so many days later by their clocks. Gives how far ahead those then are. */
-  async skipDays(days: number): Promise<number> {
+  async skipDays(days: number, meanwhile?: () => unknown): Promise<number> {
     if (this.#up?.kill()) await once(this.#up, "exit");
+    await meanwhile?.();
     this.#daysAhead += days;
     this.#processIds.length = 0;
     await this.start(this.urls.splice(0).length);

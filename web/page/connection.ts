@@ -2,6 +2,7 @@ import { signal } from "@preact/signals";
 import { get, set } from "idb-keyval";
 import {
   Client,
+  fromHex,
   type Learnt,
   MAX_AGE_MILLIS,
   pause,
@@ -9,6 +10,7 @@ import {
   type Reading,
   type Setback,
   type Trying,
+  toHex,
 } from "../src/index.ts";
 import { Shelf } from "./shelf.ts";
 
@@ -31,30 +33,44 @@ export class Connection {
   /** Set while the newest answer's time is far from this device's clock: by how much it is older. */
   readonly ageMillis = signal<number | undefined>(undefined);
   readonly unknownVersion = signal<bigint | undefined>(undefined);
+  /** It changes with each rescue, after which nothing that was read before may be relied on. */
+  readonly branch = signal("");
   readonly liars = signal<readonly string[]>([]);
 
   /** For whatever is asked again soon anyway: each node gets one try. */
   readonly once: Trying = { patienceMillis: 0, onSetback: (setback) => this.note(setback) };
 
-  #kept = { position: 0n, isDone: Promise.resolve<unknown>(undefined) };
-  #keptRosters = 0;
+  #kept = { place: "", isDone: Promise.resolve<unknown>(undefined) };
+  #keptEpoch = "";
   #keeping = Promise.resolve();
 
-  constructor(
+  private constructor(
     readonly network: string,
     readonly nodes: readonly string[],
   ) {
     this.shelf = chosen.within(network);
-    const position = this.#known(this.#known("receipted") > this.#known("position") ? "receipted" : "position");
+    // Version 1 kept bare positions, which no rescue could lower. The first bookmark takes their place.
+    const old = this.shelf.get("bookmark") ? [] : ["position", "receipted"];
+    const position = BigInt(Math.max(0, ...old.map((name) => Number(this.shelf.get(name) ?? 0))));
     this.client = new Client({ network, nodes, position });
+  }
+
+  /** With all that this browser has learnt of that network. */
+  static async to(network: string, nodes: readonly string[]): Promise<Connection> {
+    const connection = new Connection(network, nodes);
+    for (const restart of connection.shelf.within("restarts").values())
+      connection.client.verifier.trustRestart(restart);
+    await connection.#recallRosters().catch(() => {});
+    connection.#bookmarkWith(connection.shelf.get("bookmark"));
+    connection.branch.value = toHex(connection.client.verifier.branch.hash);
+    return connection;
   }
 
   static async remembered(): Promise<Connection | undefined> {
     await ifSoon(Shelf.recover());
     const [network, nodes] = [chosen.get("network"), chosen.get("nodes")];
     if (!network || !nodes) return undefined;
-    const connection = new Connection(network, nodes.split(" "));
-    await connection.#recallRosters().catch(() => {});
+    const connection = await Connection.to(network, nodes.split(" "));
     connection.#spread();
     return connection;
   }
@@ -71,6 +87,12 @@ export class Connection {
     chosen.set("network", this.network);
     chosen.set("nodes", this.nodes.join(" "));
     await this.#keeping;
+  }
+
+  /** For a rescue that the nodes which this browser knows cannot vouch for. */
+  async trustRestart(hash: string): Promise<void> {
+    this.client.verifier.trustRestart(hash);
+    await this.shelf.keep(`restarts/${hash}`, hash);
   }
 
   /** The ledger's time, as far as this device can tell it. */
@@ -100,15 +122,17 @@ export class Connection {
 
   async #recallRosters(): Promise<void> {
     const learnt = await Promise.race([get<Learnt>(this.network), pause(RECALL_WAIT_MILLIS)]);
-    if (learnt) this.client.verifier.recall(learnt);
-    this.#keptRosters = this.client.verifier.knownRosters;
+    if (!learnt) return;
+    this.client.verifier.recall(learnt);
+    this.#keptEpoch = toHex(this.client.verifier.epochId.hash);
   }
 
   /** In a database, since fifty rosters would fill the shelf. It waits a moment, so that the answer is shown first. */
   async #keepRosters(): Promise<void> {
     const { verifier } = this.client;
-    if (verifier.knownRosters === this.#keptRosters) return;
-    this.#keptRosters = verifier.knownRosters;
+    const epoch = toHex(verifier.epochId.hash);
+    if (epoch === this.#keptEpoch) return;
+    this.#keptEpoch = epoch;
     const kept = pause(SHOW_FIRST_MILLIS).then(async () => set(this.network, await verifier.learnt()));
     await ifSoon(kept);
   }
@@ -137,15 +161,25 @@ export class Connection {
 
   /** For before anything proved is shown: not even after a crash does a read go behind it. */
   async keepPosition(): Promise<void> {
-    const { position } = this.client;
-    if (position > this.#known("position")) this.shelf.set("position", String(position));
-    if (position > this.#kept.position)
-      this.#kept = { position, isDone: ifSoon(this.shelf.keepHighest("receipted", position)) };
+    const branch = toHex(this.client.verifier.branch.hash);
+    const place = `${branch} ${this.client.position}`;
+    if (place !== this.#kept.place) {
+      // For a browser without a database.
+      this.shelf.set("bookmark", this.#bookmarkWith(this.shelf.get("bookmark")));
+      this.#kept = { place, isDone: ifSoon(this.shelf.keepUpdated("bookmark", (kept) => this.#bookmarkWith(kept))) };
+    }
+    this.branch.value = branch;
     await this.#kept.isDone;
   }
 
-  #known(position: "position" | "receipted"): bigint {
-    return BigInt(this.shelf.get(position) ?? 0);
+  /** Adds what an earlier visit or another tab has seen. */
+  #bookmarkWith(kept: string | undefined): string {
+    try {
+      if (kept) this.client.resume(fromHex(kept));
+    } catch {
+      // A damaged one is replaced.
+    }
+    return toHex(this.client.bookmark());
   }
 
   note({ node, reason }: Setback): void {

@@ -4,8 +4,10 @@ import {
   beginningOf,
   changeOf,
   decode,
+  equal,
   type Footing,
   fromHex,
+  type Line,
   LinePage,
   pageOf,
   queries,
@@ -21,6 +23,9 @@ import type { Shelf } from "./shelf.ts";
 const MAX_STORED_ROWS = 500;
 const ROWS_AT_ONCE = 100;
 
+const linesIn = (hex: string) => walkPage(decode(LinePage, fromHex(hex))).lines;
+const hexOf = (rows: readonly StatementRow[]) => toHex(LinePage.encode(pageOf(rows)));
+
 /** An account's balance and its newest lines, without a gap. Nothing gets in here without its proof. */
 export class Passbook {
   readonly reading = signal<Reading<Account | undefined> | undefined>(undefined);
@@ -28,6 +33,12 @@ export class Passbook {
   readonly rows = signal<readonly StatementRow[]>([]);
   /** Why the newest lines are missing, while they are. */
   readonly trouble = signal<unknown>(undefined);
+  /** Lines that it had, and that a rescue has given up. */
+  readonly givenUp = signal<readonly Line[]>([]);
+  /** The branch that `rows` are of. */
+  #branch: string | undefined;
+  /** Those of an earlier branch, until they have been compared with this one's. */
+  #rowsInDoubt: readonly StatementRow[] = [];
   #isCatchingUp = false;
   #keeping = Promise.resolve<unknown>(undefined);
 
@@ -36,9 +47,11 @@ export class Passbook {
     private readonly account: bigint,
     private readonly shelf: Shelf,
   ) {
-    const [closing, page] = shelf.get("rows")?.split(" ") ?? [];
+    const [closing, page, branch] = shelf.get("rows")?.split(" ") ?? [];
+    this.#branch = branch;
+    this.#loadGivenUp();
     let balance = BigInt(closing ?? 0);
-    this.rows.value = (page ? walkPage(decode(LinePage, fromHex(page))).lines : []).map((linked) => {
+    this.rows.value = (page ? linesIn(page) : []).map((linked) => {
       balance -= changeOf(linked.line);
       return { ...linked, balance: balance + changeOf(linked.line) };
     });
@@ -57,11 +70,13 @@ export class Passbook {
     const now = await this.connection.read(queries.account(this.account));
     await this.#remember(now);
     const before = this.reading.value;
-    if (before && now.position < before.position) return;
+    if (this.#branch !== this.connection.branch.peek()) this.#leaveBranch();
+    else if (before && (now.position < before.position || now.time < before.time)) return;
     this.reading.value = now;
     if (this.#isCatchingUp) return;
     this.#isCatchingUp = true;
     try {
+      if (this.#rowsInDoubt.length > 0) await this.#compareBranches(now.value);
       for (let record = this.#ahead(); record; record = this.#ahead()) await this.#catchUp(record);
       this.trouble.value = undefined;
     } catch (error) {
@@ -90,6 +105,50 @@ export class Passbook {
     await this.#keeping;
   }
 
+  /** The rows, if they end just where that record's lines do. */
+  rowsUpTo({ lines }: Account): readonly StatementRow[] | undefined {
+    const rows = this.rows.value;
+    return equal(walkPage(pageOf(rows.slice(0, 1))).end.head, lines.head) ? rows : undefined;
+  }
+
+  async forgetGivenUp(): Promise<void> {
+    await this.shelf.within("given-up").clear();
+    this.#loadGivenUp();
+  }
+
+  #loadGivenUp(): void {
+    this.givenUp.value = this.shelf
+      .within("given-up")
+      .values()
+      .flatMap(linesIn)
+      .map(({ line }) => line);
+  }
+
+  #leaveBranch(): void {
+    this.#branch = this.connection.branch.peek();
+    if (this.rows.value.length > 0) this.#rowsInDoubt = this.rows.value;
+    this.reading.value = undefined;
+    this.rows.value = [];
+  }
+
+  /** A line vouches for all before it, so the newest one that both branches have is where they part. */
+  async #compareBranches(record: Account | undefined): Promise<void> {
+    const old = this.#rowsInDoubt;
+    const places = new Map(old.map((row, place) => [hexOf([row]), place]));
+    const { time: from, position } = (old.at(-1) as StatementRow).line;
+    const { client, once } = this.connection;
+    let shared: number | undefined;
+    for await (const page of record ? rowsBefore(client, this.account, record, { from, ...once }) : []) {
+      for (const row of page) shared ??= places.get(hexOf([row]));
+      if (shared !== undefined || page.some(({ line }) => line.position <= position)) break;
+    }
+    const lost = old.slice(0, shared);
+    if (lost[0]) await this.shelf.keep(`given-up/${toHex(walkPage(pageOf(lost.slice(-1))).end.head)}`, hexOf(lost));
+    this.#loadGivenUp();
+    this.#rowsInDoubt = [];
+    this.shelf.remove("rows");
+  }
+
   async lookEarlier(): Promise<void> {
     const last = this.rows.value.at(-1);
     const earlier = last ? await this.#rowsBefore(beginningOf(last)) : [];
@@ -105,11 +164,12 @@ export class Passbook {
   /** If too many have come to reach those that it has, it lets those go. */
   async #catchUp(record: Account): Promise<void> {
     const newest = this.rows.value[0];
+    const branch = this.#branch;
     const fresh = await this.#rowsBefore(record, newest);
+    if (branch !== this.#branch) return;
     const joins = fresh.at(-1)?.before.position === newest?.line.position;
     this.rows.value = joins ? [...fresh, ...this.rows.value] : fresh;
-    const page = LinePage.encode(pageOf(this.rows.value.slice(0, MAX_STORED_ROWS)));
-    this.shelf.set("rows", `${record.balance} ${toHex(page)}`);
+    this.shelf.set("rows", `${record.balance} ${hexOf(this.rows.value.slice(0, MAX_STORED_ROWS))} ${branch}`);
   }
 
   async #rowsBefore(footing: Footing, known?: StatementRow): Promise<StatementRow[]> {

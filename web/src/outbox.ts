@@ -3,7 +3,7 @@ import { Action, actionId, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
-import type { Entry } from "./receipts.ts";
+import type { Entry, Receipt } from "./receipts.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import { fateOf } from "./statement.ts";
 import { decode, equal, fromHex, toHex } from "./wire.ts";
@@ -29,6 +29,8 @@ export interface Errand {
   readonly id: string;
   readonly action: Action;
   readonly fate: Delivery;
+  /** Its earlier receipt, which a rescue has given up. */
+  readonly givenUp?: Receipt;
 }
 
 /** Nothing was sent: an equal action may yet be applied. */
@@ -78,7 +80,7 @@ export class Outbox {
     private readonly store: OutboxStore,
     private readonly options: OutboxOptions = {},
   ) {
-    this.#receipts = new ReceiptBook(store);
+    this.#receipts = new ReceiptBook(member.client, store);
   }
 
   get errands(): readonly Errand[] {
@@ -92,6 +94,16 @@ export class Outbox {
   /** Sends what an earlier run has left, and gives what became of each. */
   resume(): Promise<Errand[]> {
     return Promise.all(this.stored().map((action) => this.#deliver(action)));
+  }
+
+  /** Sends again, in their order, the newest actions whose receipts a rescue has given up. Most will have expired. */
+  async resumeGivenUp(): Promise<Errand[]> {
+    const deliveries: Promise<Errand>[] = [];
+    for (const { action, receipt } of await this.#receipts.givenUp()) {
+      if (this.#errands.get(idOf(action))?.fate.kind === "receipted") this.#deliveries.delete(idOf(action));
+      deliveries.push(this.#deliver(action, receipt, deliveries.at(-1)));
+    }
+    return Promise.all(deliveries);
   }
 
   /** The last equal transfer that went through this outbox. */
@@ -122,13 +134,15 @@ export class Outbox {
   }
 
   /** An action that ended without a receipt stays stored until the member has seen that, and dismissed it. */
-  async dismiss({ id }: Errand): Promise<void> {
+  async dismiss({ id, givenUp }: Errand): Promise<void> {
     await this.store.remove(id).catch(() => {});
+    if (givenUp) await this.#receipts.strike(givenUp).catch(() => {});
     this.#forget(id);
   }
 
   async #requireNew(operation: Operation, after: Paid | undefined): Promise<void> {
-    for (const action of this.stored()) {
+    const resent = this.errands.filter(({ givenUp }) => givenUp).map(({ action }) => action);
+    for (const action of [...this.stored(), ...resent]) {
       if (!equal(Operation.encode(action.operation), Operation.encode(operation))) continue;
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
@@ -139,22 +153,24 @@ export class Outbox {
     if (earlier && earlier.position !== after?.position) throw new AlreadyPaid(earlier);
   }
 
-  #deliver(action: Action): Promise<Errand> {
+  #deliver(action: Action, givenUp?: Receipt, turn?: Promise<unknown>): Promise<Errand> {
     const id = idOf(action);
-    const delivery = this.#deliveries.get(id) ?? this.#settle({ id, action });
+    const delivery = this.#deliveries.get(id) ?? this.#settle({ id, action, givenUp }, turn);
     // Nobody need wait for it. If it is stopped, the action stays stored.
     delivery.catch(() => {});
     this.#deliveries.set(id, delivery);
     return delivery;
   }
 
-  async #settle(errand: Omit<Errand, "fate">): Promise<Errand> {
+  async #settle(errand: Omit<Errand, "fate">, turn: Promise<unknown> | undefined): Promise<Errand> {
     const show = (fate: Delivery) => {
       this.#errands.set(errand.id, { ...errand, fate });
       this.options.onChange?.(this.errands);
       return { ...errand, fate };
     };
+    this.member.reserve(errand.action);
     show({ kind: "waiting" });
+    await turn;
     const fate = await this.#finalFate(errand.action, (setback) => {
       this.options.onSetback?.(setback);
       show({ kind: "waiting", setback });

@@ -1,7 +1,10 @@
 /** What an outbox remembers of the actions that were done. */
+
 import { Operation } from "./actions.ts";
 import { CertifiedHeader } from "./blocks.ts";
-import { Entry } from "./receipts.ts";
+import type { Client } from "./client.ts";
+import { pause } from "./failover.ts";
+import { Entry, Receipt } from "./receipts.ts";
 import { decode, fromHex, toHex } from "./wire.ts";
 
 /** Texts that are found by their names. */
@@ -21,7 +24,10 @@ const MAX_NEWEST_CHARACTERS = 1 << 18;
 
 /** A transfer is remembered for good, since nothing shows that the member has seen its receipt. */
 export class ReceiptBook {
-  constructor(private readonly notes: Notes) {}
+  constructor(
+    private readonly client: Client,
+    private readonly notes: Notes,
+  ) {}
 
   async file(entry: Entry): Promise<void> {
     const { inclusion, block } = entry.receipt;
@@ -36,14 +42,40 @@ export class ReceiptBook {
     }
     await this.#updateNewest((others) => [
       ...others.filter((hex) => !hex.includes(toHex(inclusion.actionId))),
-      toHex(Entry.encode(entry)),
+      `${this.#branch}:${toHex(Entry.encode(entry))}`,
     ]);
   }
 
   async lastPaid(operation: Operation): Promise<Paid | undefined> {
     const note = operation.kind === "transfer" && (await this.notes.note(nameOf(operation)));
     if (!note) return undefined;
-    return paidIn(note);
+    const { position, time, block } = paidIn(note);
+    return block && this.client.isGivenUp(block) ? undefined : { position, time };
+  }
+
+  /** The oldest first. Checking a receipt takes long, so each is marked with the last branch on which it was found to hold. */
+  async givenUp(): Promise<Entry[]> {
+    if (!this.client.lastRestart()) return [];
+    const branch = this.#branch;
+    const [lost, holding] = [[] as Entry[], new Map<string, string>()];
+    for (const word of wordsOf(await this.notes.note(NEWEST))) {
+      const [heldOn, hex = ""] = word.split(":");
+      if (heldOn === branch) continue;
+      const entry = decode(Entry, fromHex(hex));
+      if (this.client.isGivenUp(entry.receipt.block)) lost.push(entry);
+      else holding.set(word, `${branch}:${hex}`);
+      await pause(0);
+    }
+    if (holding.size > 0) await this.#updateNewest((all) => all.map((word) => holding.get(word) ?? word));
+    return lost.sort((one, other) => Number(one.receipt.inclusion.position - other.receipt.inclusion.position));
+  }
+
+  strike(receipt: Receipt): Promise<void> {
+    return this.#updateNewest((all) => all.filter((hex) => !hex.endsWith(toHex(Receipt.encode(receipt)))));
+  }
+
+  get #branch(): string {
+    return toHex(this.client.verifier.branch.hash);
   }
 
   #updateNewest(update: (entries: string[]) => string[]): Promise<void> {

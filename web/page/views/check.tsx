@@ -31,13 +31,23 @@ export function Check({ verifier: given }: { verifier?: Verifier }) {
   );
 }
 
+/** A receipt that holds by itself, and not in the history that a rescue went on with, is no forgery. */
+async function whyInvalid(verifier: Verifier, contents: Uint8Array, error: unknown): Promise<string> {
+  const wasRescued = verifier.restartsFrom(0n).length > 0;
+  const heldOnce =
+    wasRescued && (await new Verifier(verifier.network).checkReceiptFile(contents).catch(() => undefined));
+  return heldOnce
+    ? "Nodes did sign it, but it is not in the history with which the network went on after a rescue. Unless it was sent again, it did not happen."
+    : receiptFault(error);
+}
+
 function Checker({ verifier }: { verifier: Verifier }) {
   const result = useSignal<AnyEntry | string | undefined>(undefined);
   const check = async (file: File) => {
     result.value = undefined;
     const contents = new Uint8Array(await file.slice(0, MAX_RECEIPT_FILE_BYTES).arrayBuffer());
     const start = performance.now();
-    result.value = await verifier.checkReceiptFile(contents).catch(receiptFault);
+    result.value = await verifier.checkReceiptFile(contents).catch((error) => whyInvalid(verifier, contents, error));
     performance.measure("check receipt", { start });
   };
   const found = result.value;

@@ -74,7 +74,7 @@ function creation({ action, receipt }: Entry): string {
 }
 
 function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
-  const { fate } = errand;
+  const { fate, givenUp } = errand;
   const { operation } = errand.action;
   const isCounted = fate.kind === "receipted" && (operation.kind === "vote" || operation.kind === "recover");
   const voted = useWatched(async () => (isCounted ? session.read(operation.account) : undefined), [isCounted]).value
@@ -84,6 +84,12 @@ function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
     <div class={`errand is-${tone}`}>
       <span class="grow">
         <strong class={tone}>{headline}:</strong> {operationWords(operation, voted)}
+        {givenUp && (
+          <small class="bad">
+            A rescue of the network gave up its receipt of {when(givenUp.block.header.time)}, for position{" "}
+            {figure(givenUp.inclusion.position)}.
+          </small>
+        )}
         <small>{detail}</small>
       </span>
       {fate.kind === "receipted" && <ReceiptButton client={session.connection.client} entry={fate.entry} />}

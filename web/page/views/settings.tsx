@@ -1,7 +1,7 @@
 import { ConfirmedForm } from "../confirmation.tsx";
 import { Connection } from "../connection.ts";
 import type { Keyring } from "../keyring.ts";
-import { Card, Form } from "../parts.tsx";
+import { Card, Field, type Fields, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { credits } from "../words.ts";
 import { connectTo, NodesField } from "./connect.tsx";
@@ -39,6 +39,14 @@ export function Settings({
     connection.keepsToList = !connection.keepsToList;
     location.reload();
   };
+  const trustRestart = (field: Fields) => ({
+    title: "Follow this restart?",
+    says: [
+      "From then on this page believes the history that has it. Take the hash only from your co-op, with as much care as the network id.",
+    ],
+    button: "Yes, follow it",
+    act: () => connection.trustRestart(field("hash")).then(() => location.reload()),
+  });
   const changeNetwork = () => ({
     title: "Change to another network?",
     says: ["Your key stays in this browser. To come back, you need this network's id and one of its nodes."],
@@ -85,6 +93,12 @@ export function Settings({
         </p>
         <Form button={connection.keepsToList ? "Ask others too" : "Ask only these"} quiet onSubmit={toggleOthers} />
         <ConfirmedForm button="Change to another network" quiet review={changeNetwork} />
+        <details>
+          <summary>If your co-op has given you a restart's hash</summary>
+          <ConfirmedForm button="Follow it" quiet review={trustRestart}>
+            <Field label="The restart's hash" name="hash" rows={2} />
+          </ConfirmedForm>
+        </details>
       </Card>
     </div>
   );

@@ -1,0 +1,86 @@
+/** After a rescue that gave blocks up, the page reads and pays, and says which receipts no longer hold. */
+import { cpSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { expect } from "@playwright/test";
+import { type Network, test } from "./network.ts";
+import { Person, PHONE } from "./person.ts";
+
+const NODES = [0, 1, 2, 3];
+const dataOf = ({ folder }: Network, node: number) => join(folder, `node${node}`, "data");
+
+async function rescueFrom(backup: string, network: Network): Promise<void> {
+  for (const node of NODES) rmSync(dataOf(network, node), { recursive: true });
+  for (const node of [0, 1]) cpSync(backup, join(dataOf(network, node), "ledger"), { recursive: true });
+  const step = (name: string, nodes: number[], ...more: string[]) =>
+    Promise.all(
+      nodes.map((node) =>
+        network.commons(
+          "rescue",
+          name,
+          join(network.folder, `node${node}`, "node.conf"),
+          join(network.folder, "rescue"),
+          ...more,
+        ),
+      ),
+    );
+  await step("offer", NODES);
+  const plan = ["--plan", String(/[0-9a-f]{64}/.exec(String(await step("plan", [0]))))];
+  await step("endorse", NODES, ...plan, "--epoch", "0");
+  for (const name of ["lock", "sign", "finish"]) await step(name, NODES, ...plan);
+}
+
+test("an open page and a closed one both say which payments a rescue has undone, and pay again", async ({
+  browser,
+  network,
+}) => {
+  test.slow();
+  const [alice, bob] = [
+    await Person.arrive(browser, network, { key: "alice", ...PHONE }),
+    await Person.arrive(browser, network, { key: "bob" }),
+  ];
+  await alice.pay("1-95", 5);
+  const kept = await alice.download(/Download receipt/);
+  await alice.saved();
+  await network.settle();
+  const backup = join(network.folder, "backup");
+  await network.skipDays(0, () => cpSync(join(dataOf(network, 0), "ledger"), backup, { recursive: true }));
+
+  const carol = network.member("carol");
+  await Promise.all(Array.from({ length: 20 }, () => carol.act({ kind: "transfer", recipient: 3n, amount: 1n })));
+  await alice.pay("1-95", 700);
+  await expect(alice.log).toContainText("Saved");
+  const lost = await alice.download(/Download receipt/, "last");
+  await expect(alice.statement).toHaveCount(2);
+  await bob.page.reload();
+  await expect(bob.statement).toHaveCount(2);
+  await bob.page.goto("about:blank");
+
+  await network.skipDays(1, () => rescueFrom(backup, network));
+
+  await alice.open("Account");
+  await expect(alice.balance).toHaveText("995 credits");
+  await expect(alice.log).toContainText(/Not done: Pay 700 credits.*A rescue of the network gave up its receipt/);
+  await expect(alice.log).not.toContainText("Pay 5 credits");
+  await expect(alice.card("Undone by a rescue").getByRole("listitem")).toHaveText([/To 1-95.*700 credits/]);
+  await expect(alice.statement).toHaveText([/−5/]);
+  await expect(alice.page.getByText("You have been paid")).toBeHidden();
+  await alice.look("rescued");
+  await bob.page.goto(String(network.urls[0]));
+  await expect(bob.card("Undone by a rescue").getByRole("listitem")).toHaveText([/From 0-98.*700 credits/]);
+  await expect(bob.balance).toHaveText("1,005 credits");
+  await expect(await bob.check(lost)).toContainText("rescue");
+  await expect(bob.page.getByTestId("finding")).not.toContainText("Valid");
+  await expect(await bob.check(kept)).toContainText("Valid");
+
+  await alice.returnAfter(network.aheadMillis);
+  await expect(alice.log).toContainText("Not done: Pay 700 credits");
+  await alice.press("Close");
+  await alice.press("I have dealt with them");
+  await alice.confirm();
+  await alice.pay("1-95", 700);
+  await alice.saved();
+  await alice.page.reload();
+  await expect(alice.statement).toHaveText([/−700/, /−5/]);
+  await expect(alice.balance).toHaveText("295 credits");
+  await expect(alice.page.getByText("rescue")).toBeHidden();
+});
