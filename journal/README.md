@@ -122,6 +122,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [530](530-how-many-archives-release.md) How many archives release history
 - [531](531-four-wrong-answers-about-history.md) Four wrong answers about history: an erasure that was given up, fast clocks, a space's feed, and an audit
 - [532](532-an-attestation-names-its-epoch.md) An attestation names its epoch
+- [533](533-archives-on-ordinary-machines.md) Archives on ordinary machines: old posts, buckets and RocksDB
 - [534](534-an-erasure-code-in-bit-planes.md) An erasure code in bit planes
 - [535](535-a-design-for-history-on-every-seat.md) A design for history on every seat: periods, holds and a reconciler. Not built
 

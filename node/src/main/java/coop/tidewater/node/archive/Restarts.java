@@ -1,5 +1,6 @@
 package coop.tidewater.node.archive;
 
+import coop.tidewater.protocol.proof.Lineage;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.client.Verifier;
@@ -58,11 +59,7 @@ final class Restarts {
 
     /** The newest known epoch, unless the store may hold blocks of another history than that epoch's. */
     Optional<EpochId> epochHeld() {
-        List<EpochChange> changes = changes();
-        EpochId newest = changes.isEmpty()
-                ? EpochId.first(verifier.network())
-                : EpochId.after(changes.getLast().lastBlock().header(), verifier.network());
-        return due().isEmpty() ? Optional.of(newest) : Optional.empty();
+        return verifier.lineage().map(Lineage::id).filter(_ -> due().isEmpty());
     }
 
     synchronized List<RestartPoint> passed() {
@@ -87,16 +84,10 @@ final class Restarts {
     }
 
     private List<BlockHeader> known() {
-        return changes().stream()
+        return verifier.lineage().stream().flatMap(lineage -> lineage.changes().stream())
                 .filter(EpochChange::isRestart)
                 .map(change -> change.lastBlock().header())
                 .toList();
-    }
-
-    private List<EpochChange> changes() {
-        return verifier.rosterCount() == 0
-                ? List.of()
-                : verifier.lineage(verifier.rosterCount() - 1L).changes();
     }
 
     private RestartPoint pointOf(BlockHeader restart) {

@@ -1,5 +1,7 @@
 package coop.tidewater.node.api;
 
+import java.util.Arrays;
+import coop.tidewater.ledger.archive.Checksum;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,6 +152,36 @@ class RescuedArchiveTest extends WithAnArchive {
         archive.onWrite = _ -> {};
         caughtUp();
 
+        assertHoldsOnlyTheTrueHistory();
+    }
+
+    /** The second rescue begins from a disk that turned up after the first, so its restart comes later than all that the archive holds. */
+    @Test
+    void itGoesBackToBeforeARescueThatIsItselfGivenUp() {
+        rescue();
+        client = clientOf(after);
+        caughtUp();
+
+        node = before;
+        giveUpTheEndOfAnEpochToo();
+        client = clientOf(before);
+
+        assertThat(caughtUp().held()).isEqualTo(new Reach(5 * Segment.BLOCKS, 4));
+        assertThat(new Segment(archive, 1).allBlocks()).map(Block::certified).contains(firstGivenUp);
+        assertThat(audit().linesHeight()).isEqualTo(5 * Segment.BLOCKS);
+    }
+
+    /** That is the same, but for the list of restarts at its end. */
+    @Test
+    void itResumesFromVersion1sProgressAndStillGoesBack() {
+        Reach held = caughtUp().held();
+        byte[] progress = Checksum.removed(archive.bytesOf("progress"));
+        archive.put("progress", Checksum.added(Arrays.copyOf(progress, progress.length - 1)));
+        assertThat(newArchiver().held()).isEqualTo(held);
+
+        rescue();
+        client = clientOf(after);
+        caughtUp();
         assertHoldsOnlyTheTrueHistory();
     }
 
