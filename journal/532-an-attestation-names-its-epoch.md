@@ -21,4 +21,6 @@ That rule is sound only if an archive holds the history of the epoch that it nam
 Its `progress` now lists the identities of the restarts that it has followed. At a new one it goes back to the earliest that is no longer in the history (`RescuedArchiveTest.itGoesBackToBeforeARescueThatIsItselfGivenUp`).
 It does so only on seeing a new restart: a lying node can hide an old one from an archive that has just started, and must not make it delete anything by that.
 
+That test found a third fault, in every verifier: the first rescue's restart was still believed. It is signed in an epoch of the true history, and lies below that epoch's true end. Now no block but the known end may end an epoch.
+
 **Still open.** The operators' votes to release name no epoch. After a rescue that gave them up they can be sent again until they expire, and then let go what has been ordered since as well.

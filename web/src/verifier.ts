@@ -222,7 +222,9 @@ export class Verifier {
     const end = this.#change(Number(header.epoch))?.last.header;
     prove(!end || header.height <= end.height, "roster", "it was signed by nodes whose term had ended");
     const isGivenUp =
-      end?.height === header.height && !equal(blockHash(this.network, header), blockHash(this.network, end));
+      end &&
+      (end.height === header.height || header.nextRoster) &&
+      !equal(blockHash(this.network, header), blockHash(this.network, end));
     prove(!isGivenUp, "roster", "a rescue has put another block in its place");
     if (certified === this.#lastChecked) return;
     const name = toHex(CertifiedHeader.encode(certified));

@@ -1,6 +1,5 @@
 package coop.tidewater.node.archive;
 
-import coop.tidewater.protocol.proof.Lineage;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.client.Verifier;
@@ -10,6 +9,7 @@ import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Reach;
 import java.util.ArrayList;
@@ -84,7 +84,8 @@ final class Restarts {
     }
 
     private List<BlockHeader> known() {
-        return verifier.lineage().stream().flatMap(lineage -> lineage.changes().stream())
+        return verifier.lineage().stream()
+                .flatMap(lineage -> lineage.changes().stream())
                 .filter(EpochChange::isRestart)
                 .map(change -> change.lastBlock().header())
                 .toList();

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-EAgB6onO4gI/0AGgHO66OUKaJRnnZeh83Jdf5eOo3+0=";
+const PAGE_HASH = "sha256-KRzpfS7gUE4f9QP2orR9v7xpHTcrw9MWOcFm/vO60Jk=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 

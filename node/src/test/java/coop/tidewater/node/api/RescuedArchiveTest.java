@@ -1,7 +1,5 @@
 package coop.tidewater.node.api;
 
-import java.util.Arrays;
-import coop.tidewater.ledger.archive.Checksum;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.protocol.action.Action;
@@ -25,6 +24,7 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;

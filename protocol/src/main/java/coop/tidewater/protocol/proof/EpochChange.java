@@ -20,10 +20,13 @@ public record EpochChange(CertifiedHeader lastBlock, Roster next) {
 
     /**
      * Whether a block of the ending epoch can be in the history. A roster that has handed over has no more say, whatever has become of
-     * its keys. And a rescue may have given up blocks that it had certified, of which the first has the last block's height.
+     * its keys. And a rescue may have given up blocks that it had certified, of which the first has the last block's height. A restart that a later rescue
+     * has given up may be lower, but an epoch ends only once.
      */
     public boolean admits(BlockHeader block) {
-        return block.height() < lastBlock.header().height() || block.equals(lastBlock.header());
+        return block.endsEpoch()
+                ? block.equals(lastBlock.header())
+                : block.height() < lastBlock.header().height();
     }
 
     /** Whether a rescue has ended the epoch. */
