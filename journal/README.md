@@ -189,6 +189,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [577](577-one-outbox.md) One outbox in the Java library: requests, lists that have grown, and a folder after a rescue
 - [555](555-what-has-a-name-happens-once.md) What has a name happens once: folded names, requests, one account for a key, and named months
 - [556](556-what-outlives-a-phone.md) Mandates and offices belong to accounts
+- [565](565-one-confirmation.md) One confirmation, which no second tap can reach
+- [566](566-a-first-key-is-a-file.md) A first key is a file too
+- [567](567-the-typescript-outbox.md) The TypeScript outbox, numbers, and a page after a rescue
 - [470](470-one-vote-for-keys-guardians-and-officers.md) One kind of vote for keys, guardians and officers
 - [471](471-names-and-invitations-stay-off-the-ledger.md) Names and invitations stay off the ledger
 - [472](472-a-list-in-the-space.md) Bans and strangers' invitations are a list in the space

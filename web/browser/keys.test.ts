@@ -43,8 +43,12 @@ test("a member who is left with only a browser's key makes a spare first, and a 
   await olds.paste(await phone.link("This device's link"));
   await olds.press("Add this device");
   await expect(phone.page.getByLabel("To account")).toBeVisible();
+  await phone.open("Keys");
+  await phone.press("Remove");
+  await expect(phone.page.getByRole("alert")).toContainText("Download a spare key first");
   await town.network.settle();
   await old.votes({ kind: "revoke", key: old.key.publicKey });
+  await phone.open("Account");
 
   await expect(phone.page.getByRole("main")).toContainText("A browser may delete its key");
   await expect(phone.page.getByLabel("To account")).toBeHidden();

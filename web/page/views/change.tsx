@@ -4,7 +4,7 @@ import { type AccessChange, accountName, forecast, type Motion } from "../../src
 import { motionOf, surprisesOf, timingOf, whyRefused } from "../access-words.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import type { Session } from "../session.ts";
-import { motionWords, operationWords, sentence } from "../words.ts";
+import { BROWSERS_FORGET, motionWords, operationWords, sentence } from "../words.ts";
 
 /** It throws if the ledger would refuse the change. */
 export async function reviewChange(
@@ -21,6 +21,19 @@ export async function reviewChange(
     forecast(client, session.account, session.key.publicKey, change, once),
   ]);
   if (expected.when === "refused") throw new RangeError(whyRefused(expected.verdict, change, access));
+  const leavesOnlyThisKey =
+    account === session.account &&
+    expected.removedKeys.length + expected.removedTrustees.length > 0 &&
+    expected.removedKeys.length === access.keys.length - 1 &&
+    (motion?.kind === "appoint"
+      ? motion.board.trustees.length === 0
+      : expected.removedTrustees.length === access.board.trustees.length);
+  const danger =
+    leavesOnlyThisKey &&
+    session.mayLoseKey.value &&
+    `Only this browser could then open your account. ${BROWSERS_FORGET}`;
+  // Against a thief there is no time to lose, and a spare key would be removed with the rest.
+  if (danger && change.kind !== "recover") throw new RangeError(`${danger} Download a spare key first.`);
   const what = motion ? motionWords(motion, access) : operationWords(change);
   return {
     title: sentence(account === session.account ? what : `for ${accountName(account)}: ${what}`).replace(/\.$/, "?"),
@@ -28,6 +41,7 @@ export async function reviewChange(
       ...introduction,
       ...surprisesOf(expected, motion, access).map((words) => <Warning key={words}>{words}</Warning>),
       ...timingOf(expected, access),
+      danger && <Warning key="danger">{danger} Come back on that day, and make a spare key.</Warning>,
     ],
     button,
     act: () => session.outbox.send(change),

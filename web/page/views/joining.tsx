@@ -18,9 +18,9 @@ import type { DeviceKey } from "../device-key.ts";
 import type { Keyring } from "../keyring.ts";
 import { Card, Field, FileDrop, Focused, Form, Loaded, POLL_MILLIS, useEvery, WAITING_MILLIS } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { complaint, counted, keyWords, when } from "../words.ts";
+import { BROWSERS_FORGET, complaint, counted, keyWords, when } from "../words.ts";
 import { Code, OpenLink } from "./codes.tsx";
-import { BROWSERS_FORGET, withKeyFile } from "./key-file.tsx";
+import { withKeyFile } from "./key-file.tsx";
 
 const MAX_KEY_FILE_BYTES = 4_096;
 

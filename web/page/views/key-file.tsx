@@ -7,8 +7,6 @@ import type { Session } from "../session.ts";
 import { keyWords } from "../words.ts";
 import { reviewChange } from "./change.tsx";
 
-export const BROWSERS_FORGET = "A browser may delete its key, as Safari does after a week without a visit.";
-
 const saved = new WeakSet<SigningKey>();
 
 /** The same question, which can be confirmed only once the file has been saved. */

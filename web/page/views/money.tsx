@@ -1,8 +1,9 @@
 import { Card } from "../parts.tsx";
 import type { Session } from "../session.ts";
+import { BROWSERS_FORGET } from "../words.ts";
 import { Balance } from "./balance.tsx";
 import { OpenLink } from "./codes.tsx";
-import { BROWSERS_FORGET, MakeSpareKey } from "./key-file.tsx";
+import { MakeSpareKey } from "./key-file.tsx";
 import { OwnMandates } from "./mandates.tsx";
 import { Pay, Request } from "./pay.tsx";
 import { Statement } from "./statement.tsx";

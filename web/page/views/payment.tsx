@@ -4,6 +4,7 @@ import {
   isLocked,
   isSameName,
   type Line,
+  mandateCalled,
   type Operation,
   type Paid,
   paidRequest,
@@ -38,6 +39,9 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   const { amount, reference } = terms;
   if (payee.account === session.account) throw new RangeError("That is your own account.");
   const own = await session.read(session.account);
+  if (own.access.board.areOfficers && !mandateCalled(own.access, reference)) {
+    throw new RangeError("A treasury pays only what its officers have approved.");
+  }
   const lines = await session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES).catch(() => undefined);
   const rents = rentsOf(own.account, own.record, own.time).filter(({ mandate }) => mandate.recipient === payee.account);
   const rent = rents.find(
