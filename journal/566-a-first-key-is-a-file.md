@@ -26,4 +26,4 @@ when the member has saved it.
 
 It stores an Ed25519 `CryptoKey`, and throws when the request's result is read. That happens inside the success handler, so the promise never settled, and the page said
 "Looking…" for ever. The result is now read outside the handler, and a new key must sign once from storage. If it cannot, the seed is stored instead, and the page says that
-scripts can read it.
+scripts can read it. With that, a newcomer joined and paid in the real Firefox 134.0.

@@ -15,6 +15,9 @@ Renaming one marker file is a compare-and-swap, as the page's IndexedDB transact
 
 A typed reference was not made a name that the ledger pays once: "bread", every week, is meant each time.
 
+Collecting from 2 tenants was reviewed in 0.21 s and paid in 0.35 s; from 200, in 0.36 s and 24 s (`landlord.benchmark.ts`: one run, four real nodes, a shared and overloaded machine).
+Each collection is signed after a read of its own, one after another. Signing them together was not tried.
+
 ## After a rescue
 
 The page kept a bare position, which no rescue could lower, and lines that it never looked at again. Two things can tell what was lost:
