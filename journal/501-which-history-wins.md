@@ -19,6 +19,8 @@ Before, a node in any epoch but the first served after one more block, which a l
 **A position counts on a branch.** To lower it at any restart would let a liar take every client back to an old rescue for ever. So a bookmark has the last restart's id beside the position, and only later restarts lower it.
 A bare position has no branch, and is never lowered.
 
+**A feed** resumed after its last position, and so would skip what the new branch had put at or below that. It now goes back to just before the restart.
+
 **The greeting** has one id, not all. A node that lacks it sends every change again, which any client may ask for anyway. We first decided that when the connection opened. A running archive then never heard of
 a restart that its node came by later, so it is decided when the node first has one.
 

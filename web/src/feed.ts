@@ -1,7 +1,7 @@
 /** Following what is ordered, as it happens or from any position (PROTOCOL.md, section 9). Every entry is verified. */
 
 import { Outcome } from "./actions.ts";
-import { CertifiedHeader } from "./blocks.ts";
+import { CertifiedHeader, type Header } from "./blocks.ts";
 import { type Client, MAX_AGE_MILLIS } from "./client.ts";
 import { hash, Path } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
@@ -10,7 +10,7 @@ import { queries } from "./queries.ts";
 import { type AnyEntry, entryOf, movementsOf } from "./receipts.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
-import { decode, fromHex, record, varint, whole } from "./wire.ts";
+import { decode, equal, fromHex, record, varint, whole } from "./wire.ts";
 
 /** A feed that brings nothing recent for this long moves to another node, in case this one is keeping actions back. */
 const QUIET_FEED_MILLIS = 20_000;
@@ -27,7 +27,10 @@ export interface Following extends Omit<Trying, "patienceMillis"> {
   readonly spaces?: readonly bigint[];
 }
 
-/** The actions, payments and rulings after a position, in order, each once, through any number of failing nodes, until stopped. */
+/**
+ * The actions, payments and rulings after a position, in order, each once, through any number of failing nodes, until stopped.
+ * If a rescue gives up entries that it has brought, it goes back: an entry then replaces all from its own position on.
+ */
 export async function* feed(client: Client, after: bigint, following: Following = {}): AsyncGenerator<AnyEntry> {
   const { signal, onSetback } = following;
   const accounts = (following.accounts ?? []).map((each) => whole(each, "an account"));
@@ -37,6 +40,9 @@ export async function* feed(client: Client, after: bigint, following: Following 
   if (filter.length > MAX_FILTER_CHARACTERS) {
     throw new RangeError("a feed can follow only about 200 accounts and spaces; use several, or one without a filter");
   }
+  // As of the last entry.
+  let restarts: Header[] | undefined;
+  let wasFruitless = false;
   while (!signal?.aborted) {
     const link = client.nodes.current;
     const hangUp = new AbortController();
@@ -46,11 +52,17 @@ export async function* feed(client: Client, after: bigint, following: Following 
     let quiet = setTimeout(stop, QUIET_FEED_MILLIS);
     signal?.addEventListener("abort", stop);
     try {
+      if (restarts && wasFruitless) await events.learnEpochs().catch(() => {});
+      wasFruitless = true;
+      if (restarts) [after, restarts] = [keptOf(after, restarts, client), client.verifier.restartsFrom(0n)];
       for await (const entry of events.entries(`/v1/feed?after=${after}${filter}`)) {
+        if (restarts && keptOf(after, restarts, client) < after) break;
         const { position } = entry.receipt.inclusion;
         prove(filter ? position > after : position === after + 1n, "position", "the feed skips or repeats an action");
         prove(!filter || isAbout(entry, accounts, spaces), "action", "the feed holds what was not asked for");
         after = position;
+        restarts = client.verifier.restartsFrom(0n);
+        wasFruitless = false;
         const isRecent = Date.now() - Number(entry.receipt.block.header.time) < MAX_AGE_MILLIS;
         if (isRecent) clearTimeout(quiet);
         yield entry;
@@ -68,6 +80,17 @@ export async function* feed(client: Client, after: bigint, following: Following 
     client.nodes.turnFrom(link);
     await pause(PAUSE_BETWEEN_FEEDS_MILLIS);
   }
+}
+
+/** What is left of a position that was reached when those were all the restarts. */
+function keptOf(position: bigint, earlier: readonly Header[], { verifier }: Client): bigint {
+  const now = verifier.restartsFrom(0n);
+  const notIn = (others: readonly Header[]) => (restart: Header) =>
+    !others.some((other) => equal(other.previous, restart.previous) && equal(other.eventsHash, restart.eventsHash));
+  return [...now.filter(notIn(earlier)), ...earlier.filter(notIn(now))].reduce(
+    (kept, restart) => (restart.position > kept ? kept : restart.position - 1n),
+    position,
+  );
 }
 
 function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: readonly bigint[]): boolean {
@@ -125,8 +148,11 @@ class Events {
 
   async #begin(block: CertifiedHeader): Promise<void> {
     this.#block = block;
-    if (block.header.epoch < this.client.verifier.knownRosters) return;
-    // Any read brings the rosters along.
+    if (block.header.epoch >= this.client.verifier.knownRosters) await this.learnEpochs();
+  }
+
+  /** Any read brings them along. */
+  async learnEpochs(): Promise<void> {
     const attempt = { signal: this.signal, isRepeat: false, onTaken() {} };
     await this.link.ask([{ kind: "read", question: queries.account(0n).question, minPosition: 0n }], attempt);
   }

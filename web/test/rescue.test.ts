@@ -6,11 +6,13 @@ import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, mock, test } from "node:test";
-import { Outcome } from "../src/actions.ts";
-import { blockHash, type EpochChange, type Header, rosterHash } from "../src/blocks.ts";
+import { setTimeout } from "node:timers/promises";
+import { Action, Outcome } from "../src/actions.ts";
+import { blockHash, CertifiedHeader, type EpochChange, type Header, rosterHash } from "../src/blocks.ts";
 import { hash } from "../src/crypto.ts";
+import { ShortPath } from "../src/feed.ts";
 import { Frame, TaggedRequest } from "../src/frames.ts";
-import { Client, fromHex, queries, toHex, Verifier } from "../src/index.ts";
+import { Client, feed, fromHex, queries, toHex, Verifier } from "../src/index.ts";
 import { isRestart, Ruling } from "../src/receipts.ts";
 import { concat, decode } from "../src/wire.ts";
 import { editOf, Federation, rosterOf, TIME, tree, upTo } from "./federation.ts";
@@ -19,6 +21,19 @@ mock.method(Date, "now", () => Number(TIME));
 
 const coops = new Federation(rosterOf(0n, upTo(4)));
 const common = coops.certify(coops.header());
+
+const payment = await coops.sign({ kind: "transfer", recipient: 1n, amount: 1n });
+const { block: fed, inclusion } = coops.receipt(payment, { verdict: "done", created: undefined });
+const FEED = [
+  { proof: toHex(CertifiedHeader.encode(fed)) },
+  {
+    position: 9_999,
+    action: toHex(Action.encode(payment)),
+    path: toHex(ShortPath.encode({ outcome: inclusion.outcome, own: inclusion.path, shared: 0n })),
+  },
+]
+  .map((event) => `data:${JSON.stringify(event)}\n`)
+  .join("");
 
 function restart(nonce: number): EpochChange {
   const next = rosterOf(1n, upTo(4));
@@ -40,7 +55,13 @@ function restart(nonce: number): EpochChange {
 async function history(change: EpochChange | undefined, position: bigint, millis: bigint) {
   const fields: Partial<Header> = { epoch: change ? 1n : 0n, height: 9n, position, time: TIME + millis };
   const newest = coops.certify(coops.header(fields), change?.next, undefined, change?.last.header);
+  const feeds: bigint[] = [];
   const server = createServer(async (asked, response) => {
+    if (asked.method === "GET") {
+      feeds.push(BigInt(String(asked.url?.split("=")[1])));
+      response.end(change ? "" : FEED);
+      return;
+    }
     const { request } = decode(TaggedRequest, concat(...(await asked.toArray())));
     const isBehind = request.kind === "read" && request.minPosition > position;
     const frames: Frame[] = [{ kind: "genesis", genesis: coops.genesis }];
@@ -61,7 +82,7 @@ async function history(change: EpochChange | undefined, position: bigint, millis
     .unref();
   after(() => server.closeAllConnections());
   await once(server, "listening");
-  return { newest, address: `127.0.0.1:${(server.address() as AddressInfo).port}` };
+  return { newest, feeds, address: `127.0.0.1:${(server.address() as AddressInfo).port}` };
 }
 
 async function clientOf({ address }: { address: string }, earlier?: Client, { recalls = true } = {}) {
@@ -145,4 +166,19 @@ test("a receipt that version 1 wrote still verifies, as does one from after the 
     old.handOver(moved),
   ]);
   assert.equal((await new Verifier(old.network).checkReceiptFile(file)).receipt.block.header.epoch, 1n);
+});
+
+test("a feed goes back to before the restart", async () => {
+  const [lost, rescued] = [await history(undefined, 10_000n, 1n), await history(restart(1), 120n, 2n)];
+  const client = new Client({ network: toHex(coops.network), nodes: [lost.address, rescued.address] });
+  const stop = new AbortController();
+  const entries = feed(client, 9_998n, { signal: stop.signal });
+  assert.equal((await entries.next()).value.receipt.inclusion.position, 9_999n);
+
+  const rest = entries.next();
+  while (rescued.feeds.length < 2) await setTimeout(20);
+  stop.abort();
+  await rest;
+
+  assert.deepEqual(rescued.feeds.slice(0, 2), [9_999n, 100n]);
 });

@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.demo.Ports;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -186,20 +186,27 @@ class OperatorsTest {
         }
     }
 
-    private boolean keepsAnOldKey(int id) throws IOException { try (Stream<Path> files = Files.list(nodeOf(id).path())) { return files.anyMatch(file -> file.toString().endsWith(".retired")); } }
+    private boolean keepsAnOldKey(int id) throws IOException {
+        try (Stream<Path> files = Files.list(nodeOf(id).path())) {
+            return files.anyMatch(file -> file.toString().endsWith(".retired"));
+        }
+    }
 
-private void changeKeyAndAddress() throws IOException, InterruptedException {
+    private void changeKeyAndAddress() throws IOException, InterruptedException {
         Path away = Files.move(nodeOf(2).keyFile(), nodeOf(2).path().resolve("away"));
         assertThat(terminal.fails("coop2", "coop init --id 2 --address none")).contains("put that file back");
         Files.move(away, nodeOf(2).keyFile());
-describe(2, " --new-node-key");
-assertThat(keepsAnOldKey(2)).isTrue();
+        describe(2, " --new-node-key");
+        assertThat(keepsAnOldKey(2)).isTrue();
         enact("replace @coop2/descriptor", 0, 1, 2, 3, 4);
         stop(2);
         start(2);
-while (keepsAnOldKey(2)) { Thread.sleep(100); }
+        while (keepsAnOldKey(2)) {
+            Thread.sleep(100);
+        }
 
-stop(3); Address moved = ports.peers().get(SPARE_ADDRESS);
+        stop(3);
+        Address moved = ports.peers().get(SPARE_ADDRESS);
         listenAt(3, moved);
         start(3);
         succeeds("coop3", "roster move " + moved + " --as operator --timeout 120");
