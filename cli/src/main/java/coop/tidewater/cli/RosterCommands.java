@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.Version;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.founding.SharedFolder;
@@ -175,6 +176,10 @@ final class RosterCommands {
 
     /** Only the node's word, and only against mistakes: an operator who approves is counted on. */
     private static void requireOwnNodeSpeaks(int version, Session session, Acting acting) {
+        if (version == Version.oldest()) {
+            // No node speaks both that version and the one before. The operator has its release, which is this one.
+            return;
+        }
         int seat = session.governance()
                 .seatOperatedBy(session.accountOf(acting.key()))
                 .orElse(-1);

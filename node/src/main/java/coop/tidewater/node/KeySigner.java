@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
@@ -20,6 +21,7 @@ public final class KeySigner implements Signer {
     private final long firstEpoch;
     private final long firstOpenEpoch;
     private long epoch;
+    private boolean isRetired;
 
     public KeySigner(NodeKeys keys) {
         this(keys, 0, 0);
@@ -37,6 +39,7 @@ public final class KeySigner implements Signer {
 
     void enter(Roster roster) {
         epoch = roster.epoch();
+        isRetired = Version.isRetired(roster.version());
     }
 
     /** Whether this process has just made the event. One under its key that a peer brings is a former self's. */
@@ -46,7 +49,7 @@ public final class KeySigner implements Signer {
 
     @Override
     public boolean holds(Seat seat) {
-        return epoch >= firstEpoch && keys.holds(seat);
+        return epoch >= firstEpoch && !isRetired && keys.holds(seat);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import coop.tidewater.protocol.Version;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -186,8 +187,9 @@ public final class Node implements AutoCloseable {
         var start = new Start(
                 config.id(),
                 certified,
-                ledger.lineage(),
-                ledger.hasState(),
+                roster,
+                // No block of a retired version is run here, so only a snapshot brings such a ledger on.
+                ledger.hasState() && !Version.isRetired(roster.version()),
                 recovery.events(),
                 recovery.log().recoveredNotes(),
                 recovery.diskIsOriginal(),

@@ -24,6 +24,11 @@ public final class Version {
         return 2;
     }
 
+    /** Whether its blocks are only read and verified, and no longer made or run by a node. */
+    public static boolean isRetired(int version) {
+        return version < oldest();
+    }
+
     /** What to tell the user of a build that is too old for that version. */
     public static Optional<String> adviceFor(int needed) {
         return needed <= newest()

@@ -27,6 +27,16 @@ class LedgersBehindTheirLogsTest {
         check(withOldLedgers(THREE, copiedSeconds, 10).during(10, 16, new Crash(List.of(3), false)), 10);
     }
 
+    /** It came back by a snapshot once the first blocks were released, so it can give the others nothing but a snapshot. */
+    @Test
+    void alsoIfThatNodeLacksTheBlocksWhichWereReleased() {
+        Script script = withOldLedgers(THREE, 0.001, 30)
+                .during(0, 60, new SimulatedArchives.Archiving(List.of(SimulatedArchives.Kind.HONEST), 1))
+                .during(14, 15, new LostDisk(List.of(3), LostDisk.Loss.EMPTY));
+
+        check(script, 30);
+    }
+
     @Test
     void logsThatWereNeverTrimmedGiveTheBlocksAgainFirst() {
         check(withOldLedgers(ALL, 0.001, 4).withLedgersThatApply(2), 4);

@@ -47,8 +47,13 @@ public final class ReadGate {
 
     /** Whether the ledger may have been further before the start than it is now. */
     public boolean isBehindItsLog() {
+        return isBehindItsLogBy(1);
+    }
+
+    /** Whether the log reaches more than so many rounds beyond the ledger. */
+    boolean isBehindItsLogBy(int rounds) {
         long epoch = certifier.roster().epoch();
-        return epoch < loggedEpoch || (epoch == loggedEpoch && certifier.ledgerRound() < loggedRound - 1);
+        return epoch < loggedEpoch || (epoch == loggedEpoch && certifier.ledgerRound() < loggedRound - rounds);
     }
 
     public boolean isOpen() {
