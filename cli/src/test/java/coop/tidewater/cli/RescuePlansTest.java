@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.roster.EpochId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +22,7 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.rescue.Rescue;
+import coop.tidewater.node.rescue.ToldEpoch;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -209,6 +211,72 @@ class RescuePlansTest {
         }
     }
 
+    /** Its operator has told of epoch 0, which is as far as its ledger goes. */
+    @Test
+    void norIfOnlyAnEventLogDoes() throws IOException {
+        copy(folder.resolve("net"), folder.resolve("before"));
+        rescueBy(BEST, STALE, EMPTIED, LIAR);
+        whileRunning(List.of(newPayment()), STALE, BEST, LIAR);
+        Path log = Files.move(node(STALE).data().resolve("events"), folder.resolve("log"));
+        goBackTo("before");
+        Folders.delete(node(STALE).data().resolve("events"));
+        copy(log, node(STALE).data().resolve("events"));
+        Files.delete(node(STALE).lastSigned().file());
+
+        each("offer", ALL);
+        plan(BEST);
+
+        assertThat(fails("endorse", STALE)).contains("event log shows that epoch 1 has begun");
+    }
+
+    @Test
+    void twoRescuesFromOneBackupBeginTwoEpochsAndOneDoesNotPassForTheOther() throws IOException {
+        copy(folder.resolve("net"), folder.resolve("before"));
+        rescueBy(BEST, STALE, EMPTIED, LIAR);
+        String first = lastWord(succeeds("offer", BEST));
+        Path firstData = Files.move(node(BEST).data(), folder.resolve("first-data"));
+        goBackTo("before");
+        rescueBy(BEST, STALE, EMPTIED, LIAR);
+        String second = lastWord(succeeds("offer", BEST));
+        assertThat(second).startsWith("1:").isNotEqualTo(first);
+
+        each("offer", ALL);
+        plan(BEST);
+        epoch = first;
+        assertThat(fails("endorse", EMPTIED)).contains("has another epoch 1");
+        epoch = second;
+        each("endorse", EMPTIED);
+        lendLedger(firstData, STALE);
+        assertThat(fails("endorse", STALE)).contains("are of two histories");
+        each("offer", STALE);
+        assertThat(fails("plan", BEST)).contains("0.offer is passed over: it is of another history");
+    }
+
+    /** The liar makes out that it is locked on the restart after which the emptied node has signed, before it lost all again. */
+    @Test
+    void aNodeThatHasForgottenDoesNotBeginTheEpochOfAnEarlierRescueAgain() throws IOException {
+        copy(folder.resolve("net"), folder.resolve("before"));
+        endorseAPlanWithoutTheBest();
+        each("lock", BUT_THE_BEST);
+        Path lock = Files.copy(node(LIAR).data().resolve("rescue-lock"), folder.resolve("kept-lock"));
+        Stream.of("sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
+        assertThat(takesItsDiskForOriginal(EMPTIED)).isTrue();
+        goBackTo("before");
+        Files.copy(lock, node(LIAR).data().resolve("rescue-lock"));
+
+        each("offer", BUT_THE_BEST);
+        assertThat(plan(LIAR)).contains("the same one again");
+        Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
+
+        assertThat(takesItsDiskForOriginal(EMPTIED)).isFalse();
+    }
+
+    private void goBackTo(String backup) throws IOException {
+        Folders.delete(folder.resolve("rescue"));
+        Folders.delete(folder.resolve("net"));
+        Files.move(folder.resolve(backup), folder.resolve("net"));
+    }
+
     @Test
     void anEarlierOfferDoesNotPassForANodesLastWord() throws IOException {
         each("offer", ALL);
@@ -382,8 +450,10 @@ class RescuePlansTest {
         assertThat(fails("endorse", EMPTIED)).contains("its clock has gone back");
         assertNobodySigns();
 
+        Files.delete(node(LIAR).data().resolve("rescue-endorsed-2"));
+        without = "1";
+        assertThat(rescueBy(BEST, STALE, LIAR)).as("without it").contains("Start the node.");
         without = "";
-        assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).as("the same restart").contains("Start the node.");
         assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).as("the next epoch's").contains("Start the node.");
     }
 
@@ -394,7 +464,7 @@ class RescuePlansTest {
         }
         for (int id : List.of(EMPTIED, LIAR)) {
             try (Rescue rescue = daysAhead(1, id, _ -> {})) {
-                rescue.endorse(Hash.fromHex(plan), 0, Set.of(STALE));
+                rescue.endorse(Hash.fromHex(plan), ToldEpoch.parse(epoch), Set.of(STALE));
             }
         }
         Files.move(folder.resolve("rescue"), folder.resolve("ahead"));
@@ -859,11 +929,12 @@ class RescuePlansTest {
         Files.move(folder.resolve("before"), folder.resolve("net"));
         each("offer", ALL);
         plan(LIAR);
-        byte[] honest = Files.readAllBytes(shared("plan"));
+        var honest = new Decoder(Files.readAllBytes(shared("plan")));
+        honest.bytes(Integer.MAX_VALUE);
         propose(new Encoder()
                 .bytes(remains.toBytes())
-                .list(List.of(restart), BlockHeader::encode)
-                .raw(Arrays.copyOfRange(honest, startOfOffers(honest), honest.length))
+                .list(List.of(honest.list(Integer.MAX_VALUE, BlockHeader::decode).getLast()), BlockHeader::encode)
+                .raw(honest.raw(honest.remaining()))
                 .toBytes());
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));
 
@@ -905,7 +976,7 @@ class RescuePlansTest {
         Files.write(shared("plan"), forged);
         Hash network = NodeConfig.read(node(LIAR).configFile()).readGenesis().hash();
         plan = Hash.of(new Encoder()
-                        .text("commons/rescue-plan/1")
+                        .text("commons/rescue-plan/2")
                         .raw(network.bytes())
                         .raw(forged))
                 .toString();
@@ -922,6 +993,8 @@ class RescuePlansTest {
         var in = new Decoder(plan);
         in.bytes(Integer.MAX_VALUE);
         in.list(Integer.MAX_VALUE, BlockHeader::decode);
+        EpochId.decode(in);
+        Hash.decode(in);
         return in.position();
     }
 

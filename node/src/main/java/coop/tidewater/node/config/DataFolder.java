@@ -145,7 +145,8 @@ public final class DataFolder implements Closeable {
         });
     }
 
-    private int version() throws IOException {
+    /** The highest version of the protocol that the node has reached. */
+    public int version() throws IOException {
         try {
             return has(VERSION)
                     ? Settings.wholeNumber(Version.FIRST, Integer.MAX_VALUE).apply(read(VERSION))
@@ -323,7 +324,7 @@ public final class DataFolder implements Closeable {
     /** What a rescue keeps between its steps. */
     public enum RescueFile {
         NOTES("rescue-notes"),
-        ENDORSED("rescue-endorsed"),
+        ENDORSED("rescue-endorsed-2"),
         LOCK("rescue-lock");
 
         private final String fileName;

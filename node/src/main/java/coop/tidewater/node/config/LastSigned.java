@@ -167,6 +167,11 @@ public final class LastSigned {
         return place != null && place.epoch >= epoch;
     }
 
+    /** Whether the file names the key's last event, and that is of an earlier epoch. After a lock it names none. */
+    public boolean hasStoppedBefore(long epoch) {
+        return place != null && !isNew() && place.epoch < epoch;
+    }
+
     /** To be called before the node locks that restart. It gives up all earlier epochs, so whatever it has signed in those no longer matters. */
     public void prepareRestartAt(long firstEpoch, Hash block) throws IOException {
         requireMayRestartAt(firstEpoch, block);

@@ -1,5 +1,6 @@
 package coop.tidewater.node.rescue;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.rescue.Endorsement.Subject;
 import coop.tidewater.protocol.wire.Decoder;
@@ -24,6 +25,11 @@ record EndorsedPlans(List<Subject> subjects) {
                 .mapToLong(Subject::timeMillis)
                 .filter(millis -> millis >= next.timeMillis())
                 .max();
+    }
+
+    /** Whether that restart's nonce came from an offer of this folder's, so that it is younger than the folder. */
+    boolean sawTheMakingOf(Hash restart) {
+        return subjects.stream().anyMatch(subject -> subject.hasItsOwnNonce() && subject.restart().equals(restart));
     }
 
     void writeWith(Subject next, DataFolder data) throws IOException {

@@ -1,5 +1,6 @@
 package coop.tidewater.node.rescue;
 
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -14,35 +15,36 @@ import coop.tidewater.protocol.wire.Encoder;
  * @param isWorkedOut false if it has no current state, and could not work the blocks out
  */
 record Endorsement(int id, Subject subject, boolean isWorkedOut, Signature signature) {
-    private static final String DOMAIN = "commons/rescue-endorsement/1";
+    private static final String DOMAIN = "commons/rescue-endorsement/2";
 
     /** A plan's hash, with as much of the plan as a node that has never seen it needs to know. */
-    record Subject(Hash plan, long epoch, long timeMillis, Hash restart) {
+    record Subject(Hash plan, EpochId closing, long timeMillis, Hash restart, boolean hasItsOwnNonce) {
         static Subject of(RescuePlan plan, Hash network) {
             return new Subject(
                     plan.hash(network),
-                    plan.restart().epoch(),
+                    plan.closing(),
                     plan.timeMillis(),
-                    plan.restart().hash(network));
+                    plan.restart().hash(network), plan.hasItsOwnNonce());
         }
 
         boolean supersedes(Subject other) {
             return timeMillis > other.timeMillis && rivals(other);
         }
 
-        /** Whether the two would end one epoch differently. */
+        /** Whether the two would begin different epochs of one number. A node signs only one of those, in whichever history. */
         boolean rivals(Subject other) {
-            return epoch == other.epoch && !restart.equals(other.restart);
+            return closing.number() == other.closing.number() && !restart.equals(other.restart);
         }
 
         static Subject decode(Decoder in) {
-            return new Subject(Hash.decode(in), in.varint(), in.varint(), Hash.decode(in));
+            return new Subject(Hash.decode(in), EpochId.decode(in), in.varint(), Hash.decode(in), in.flag());
         }
 
         Encoder encode(Encoder out) {
             plan.encode(out);
-            restart.encode(out.varint(epoch).varint(timeMillis));
-            return out;
+            closing.encode(out);
+            restart.encode(out.varint(timeMillis));
+            return out.flag(hasItsOwnNonce);
         }
     }
 

@@ -1,5 +1,8 @@
 package coop.tidewater.node.rescue;
 
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
@@ -18,16 +21,27 @@ import java.util.stream.Stream;
  *
  * @param plan the newest that it has locked
  * @param grounds for each plan of that restart which it has locked, the endorsements of all who took part, the newest last
+ * @param hadStopped whether the file beside the key showed, before the lock changed it, that the node had never run beyond this epoch
  */
-record RescueLock(RescuePlan plan, Roster roster, List<List<Endorsement>> grounds) {
+record RescueLock(RescuePlan plan, Roster roster, List<List<Endorsement>> grounds, boolean hadStopped) {
+    private static final String FORMAT = "commons/rescue-lock-file/2";
+
+    /** @throws SetupException if version 1 has left a lock that may still bind */
     static Optional<RescueLock> read(DataFolder data) throws IOException {
-        return data.read(DataFolder.RescueFile.LOCK)
-                .map(bytes -> Decoder.whole(
-                        bytes,
-                        in -> new RescueLock(
-                                RescuePlan.decode(in),
-                                Roster.decode(in),
-                                in.list(Integer.MAX_VALUE, each -> each.list(Roster.MAX_SEATS, Endorsement::decode)))));
+        Optional<Decoder> file = data.read(DataFolder.RescueFile.LOCK).map(Decoder::new);
+        if (file.isPresent() && !Arrays.equals(file.get().bytes(Integer.MAX_VALUE), FORMAT.getBytes(UTF_8))) {
+            Rescue.check(
+                    !Version.isRetired(data.version()),
+                    "this node has locked a plan under version 1. Finish that rescue with the release that began it, and run the"
+                            + " node with it until data/rescue-lock is gone");
+            data.remove(DataFolder.RescueFile.LOCK);
+            return Optional.empty();
+        }
+        return file.map(in -> new RescueLock(
+                RescuePlan.decode(in),
+                Roster.decode(in),
+                in.list(Integer.MAX_VALUE, each -> each.list(Roster.MAX_SEATS, Endorsement::decode)),
+                in.flag()));
     }
 
     /** @param inForce an epoch whose beginning the ledger holds on disk */
@@ -38,15 +52,13 @@ record RescueLock(RescuePlan plan, Roster roster, List<List<Endorsement>> ground
     }
 
     /** Any of the earlier plans of one restart may be the one that was signed, so none is forgotten. */
-    static RescueLock after(Optional<RescueLock> before, RescuePlan plan, Roster roster, List<Endorsement> ofAll) {
-        Stream<List<Endorsement>> earlier = before
-                .filter(lock -> lock.plan.restart().equals(plan.restart()))
-                .stream()
-                .flatMap(lock -> lock.grounds.stream());
+    static RescueLock after(Optional<RescueLock> before, RescuePlan plan, Roster roster, List<Endorsement> ofAll, boolean hadStopped) {
+        Optional<RescueLock> same = before.filter(lock -> lock.plan.restart().equals(plan.restart()));
+        Stream<List<Endorsement>> earlier = same.stream().flatMap(lock -> lock.grounds.stream());
         return new RescueLock(
                 plan,
                 roster,
-                Stream.concat(earlier, Stream.of(ofAll)).distinct().toList());
+                Stream.concat(earlier, Stream.of(ofAll)).distinct().toList(), hadStopped || same.filter(RescueLock::hadStopped).isPresent());
     }
 
     /** @param inForce the epoch that is known to have begun */
@@ -68,10 +80,10 @@ record RescueLock(RescuePlan plan, Roster roster, List<List<Endorsement>> ground
     }
 
     void write(DataFolder data) throws IOException {
-        var out = new Encoder();
+        var out = new Encoder().text(FORMAT);
         plan.encode(out);
         roster.encode(out);
-        out.list(grounds, (ofAll, to) -> to.list(ofAll, Endorsement::encode));
+        out.list(grounds, (ofAll, to) -> to.list(ofAll, Endorsement::encode)).flag(hadStopped);
         data.write(DataFolder.RescueFile.LOCK, out.toBytes());
     }
 }

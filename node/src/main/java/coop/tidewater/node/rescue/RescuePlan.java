@@ -1,5 +1,6 @@
 package coop.tidewater.node.rescue;
 
+import coop.tidewater.protocol.roster.EpochId;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.block.BlockHeader;
@@ -17,14 +18,31 @@ import java.util.TreeMap;
  * What one node has found, and the blocks that follow from it.
  *
  * @param headers the last is the restart, or a decided block that ends the epoch by itself
+ * @param closing the epoch that the last of them ends
+ * @param nonce what the restart has in place of events. It comes from the offers of the first plan of that restart
  * @param offers by id, the digest of the offer of each node that takes part
  * @param timeMillis when it was made, which ranks it among the plans of one rescue
  */
-record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, Hash> offers, long timeMillis) {
-    private static final String DOMAIN = "commons/rescue-plan/1";
+record RescuePlan(byte[] remains, List<BlockHeader> headers, EpochId closing, Hash nonce, SortedMap<Integer, Hash> offers, long timeMillis) {
+    private static final String DOMAIN = "commons/rescue-plan/2";
 
     RescuePlan {
         require(!headers.isEmpty() && headers.getLast().endsEpoch(), "the plan does not end in a restart");
+        require(headers.getLast().epoch() == closing.number(), "the plan ends another epoch than it names");
+    }
+
+    /** Each offer has a salt of its own, so no two rescues have one nonce, and no two epochs that they begin one identity. */
+    static Hash nonceOf(SortedMap<Integer, Hash> offers) {
+        return Hash.of(encode(offers, new Encoder().text("commons/rescue-nonce/2")));
+    }
+
+    /** If so, none of those who take part can have seen its restart before their offers. */
+    boolean hasItsOwnNonce() {
+        return nonce.equals(nonceOf(offers));
+    }
+
+    RescuePlan again(SortedMap<Integer, Hash> newOffers, long nowMillis) {
+        return new RescuePlan(remains, headers, closing, nonce, newOffers, nowMillis);
     }
 
     BlockHeader restart() {
@@ -32,8 +50,8 @@ record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, 
     }
 
     /** False if the last block was decided. Its certificate may then have been made before, and the next epoch have run. */
-    boolean beginsAFreshEpoch(Remains own) {
-        return LastBlocks.isRestart(restart(), headers.size() > 1 ? headers.get(headers.size() - 2) : own.top());
+    boolean beginsAFreshEpoch() {
+        return restart().isRestart();
     }
 
     /** What the operators agree on. It covers all of the plan. */
@@ -60,18 +78,22 @@ record RescuePlan(byte[] remains, List<BlockHeader> headers, SortedMap<Integer, 
     static RescuePlan decode(Decoder in) {
         byte[] remains = in.bytes(Integer.MAX_VALUE);
         List<BlockHeader> headers = in.list(Integer.MAX_VALUE, BlockHeader::decode);
+        EpochId closing = EpochId.decode(in);
+        Hash nonce = Hash.decode(in);
         var offers = new TreeMap<Integer, Hash>();
         in.list(Integer.MAX_VALUE, from -> Map.entry(from.varint(Integer.MAX_VALUE), Hash.decode(from)))
                 .forEach(offer -> offers.put(offer.getKey(), offer.getValue()));
-        return new RescuePlan(remains, headers, offers, in.varint());
+        return new RescuePlan(remains, headers, closing, nonce, offers, in.varint());
     }
 
     void encode(Encoder out) {
-        out.bytes(remains)
-                .list(headers, BlockHeader::encode)
-                .list(
-                        List.copyOf(offers.entrySet()),
-                        (offer, to) -> offer.getValue().encode(to.varint(offer.getKey())))
-                .varint(timeMillis);
+        closing.encode(out.bytes(remains).list(headers, BlockHeader::encode));
+        nonce.encode(out);
+        encode(offers, out).varint(timeMillis);
+    }
+
+    private static Encoder encode(SortedMap<Integer, Hash> offers, Encoder out) {
+        return out.list(
+                List.copyOf(offers.entrySet()), (offer, to) -> offer.getValue().encode(to.varint(offer.getKey())));
     }
 }

@@ -37,13 +37,13 @@ class DataFolderTest {
     void aDamagedFileOfARescuesIsNamedAndNotBelieved(@TempDir Path folder) throws IOException {
         try (DataFolder data = DataFolder.open(folder, Hash.ZERO, 0)) {
             data.write(DataFolder.RescueFile.ENDORSED, new byte[] {1, 2, 3});
-            Path file = folder.resolve("rescue-endorsed");
+            Path file = folder.resolve("rescue-endorsed-2");
             byte[] bytes = Files.readAllBytes(file);
             bytes[bytes.length - 1] ^= 1;
             Files.write(file, bytes);
 
             assertThatThrownBy(() -> data.read(DataFolder.RescueFile.ENDORSED))
-                    .hasMessageContaining("rescue-endorsed is damaged");
+                    .hasMessageContaining("rescue-endorsed-2 is damaged");
         }
     }
 }
