@@ -31,7 +31,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "roster", description = "As an operator, propose, approve and enact changes to the network.")
+@Command(name = "roster", subcommands = AwaitUpgradeCommand.class, description = "As an operator, propose, approve and enact changes to the network.")
 final class RosterCommands {
     private static final String DESCRIPTOR = "DESCRIPTOR";
     private static final int LAG_SECONDS = 5;

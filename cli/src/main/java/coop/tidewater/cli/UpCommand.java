@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.demo.NodeProcesses;
 import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.cli.demo.LocalMove;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
@@ -99,7 +100,13 @@ final class UpCommand implements Task {
             throw new CommandException(home.wallet().path() + " holds a network of " + count
                     + " nodes; delete it, or choose another --dir");
         }
-        return demo.resume(genesis, Ports.claim(port, count));
+        List<NodeFolder> folders = demo.resume(genesis, Ports.claim(port, count));
+        var move = new LocalMove(home.wallet().path(), folders);
+        if (move.isDue(genesis)) {
+            home.say("Carrying the network over from version 1 to version 2 ...");
+            move.carryOut();
+        }
+        return folders;
     }
 
     private void welcome(NodeProcesses processes, Optional<Path> archive) throws IOException {

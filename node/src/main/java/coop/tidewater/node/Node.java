@@ -187,7 +187,7 @@ public final class Node implements AutoCloseable {
         var start = new Start(
                 config.id(),
                 certified,
-                roster,
+                ledger.lineage(),
                 // No block of a retired version is run here, so only a snapshot brings such a ledger on.
                 ledger.hasState() && !Version.isRetired(roster.version()),
                 recovery.events(),

@@ -45,6 +45,7 @@ public final class NodeProcess {
         }
         LogLimiter.install(Logger.getLogger(""), new SystemClock(0)::nowMillis);
         NodeConfig config = NodeConfig.read(configFile);
+        WaitForTheMove.ifNeeded(config, isRestored);
         var supervisor =
                 new Supervisor(config, isRestored, tap, config.dataFolder().toFile()::getUsableSpace);
         while (true) {

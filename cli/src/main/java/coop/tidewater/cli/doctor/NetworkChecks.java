@@ -65,7 +65,7 @@ public record NetworkChecks(
         }
     }
 
-    private static Endpoint ownEndpoint(NodeConfig config) {
+    public static Endpoint ownEndpoint(NodeConfig config) {
         Endpoint plain = Endpoint.parse(config.api().toString().replace("0.0.0.0", "127.0.0.1"));
         try {
             return config.tls().isEmpty()

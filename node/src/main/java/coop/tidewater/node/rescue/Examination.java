@@ -47,7 +47,7 @@ final class Examination {
      * The plan must lead to its restart by itself, or nobody could finish it. And nothing else that is known may lead further.
      * Says whether the ledger could work the blocks out.
      */
-    boolean workOut(Ledger ledger, byte[] ownRemains) throws IOException {
+    boolean workOut(StoppedLedger ledger, byte[] ownRemains) throws IOException {
         check(remains.isKeptBy(plan.headers()), DOES_NOT_FOLLOW);
         addNewestBlockOf(ledger);
         requireKept();
@@ -55,8 +55,8 @@ final class Examination {
         boolean isCurrent = last.advance();
         check(
                 !isCurrent
-                        || ledger.applied().equals(plan.restart())
-                        || ledger.applied().hash(closing.network()).equals(plan.restart().previous()),
+                        || ledger.engine().applied().equals(plan.restart())
+                        || ledger.engine().applied().hash(closing.network()).equals(plan.restart().previous()),
                 DOES_NOT_FOLLOW);
 
         int planned = remains.eventCount();
@@ -77,7 +77,7 @@ final class Examination {
     }
 
     /** The part that needs no state: no certified block is lost. */
-    void requireKeepsWhatIsCertified(Ledger ledger) throws IOException {
+    void requireKeepsWhatIsCertified(StoppedLedger ledger) throws IOException {
         addNewestBlockOf(ledger);
         requireKeepsTheOffers();
     }
@@ -91,13 +91,13 @@ final class Examination {
                         + ", so a rescue has given one of the two up. Have an operator whose node is in the network's make the plan");
     }
 
-    private void addNewestBlockOf(Ledger ledger) {
-        Lineage own = ledger.lineage();
+    private void addNewestBlockOf(StoppedLedger ledger) {
+        Lineage own = ledger.engine().lineage();
         check(
                 remains.lineage().contains(own.id()) || own.contains(closing.id()),
                 "the plan and this node's ledger are of two histories, so a rescue has given one of them up. If the ledger's is the"
                         + " network's, make the plan here. If not, put this data folder aside, and offer again");
-        remains.add(Remains.encode(own.changes(), ledger.certified(), List.of(), List.of()));
+        remains.add(Remains.encode(own.changes(), ledger.engine().certified(), List.of(), LoggedEvents.NONE));
     }
 
     private void requireKeepsTheOffers() throws IOException {

@@ -1,5 +1,6 @@
 package coop.tidewater.node.rescue;
 
+import coop.tidewater.protocol.Version;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.Ledger;
@@ -41,6 +42,12 @@ public final class LockSweeper implements Runnable {
             return;
         }
         try {
+            if (RescueLock.isOfVersion1(data)) {
+                if (!Version.isRetired(ledger.head().nextRoster().version())) {
+                    data.remove(DataFolder.RescueFile.LOCK);
+                }
+                return;
+            }
             Optional<RescueLock> lock = RescueLock.read(data);
             lockedEpoch = lock.map(held -> held.roster().epoch()).orElse(Long.MAX_VALUE);
             dueMillis =

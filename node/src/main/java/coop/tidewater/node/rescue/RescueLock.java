@@ -26,22 +26,26 @@ import java.util.stream.Stream;
 record RescueLock(RescuePlan plan, Roster roster, List<List<Endorsement>> grounds, boolean hadStopped) {
     private static final String FORMAT = "commons/rescue-lock-file/2";
 
-    /** @throws SetupException if version 1 has left a lock that may still bind */
     static Optional<RescueLock> read(DataFolder data) throws IOException {
-        Optional<Decoder> file = data.read(DataFolder.RescueFile.LOCK).map(Decoder::new);
-        if (file.isPresent() && !Arrays.equals(file.get().bytes(Integer.MAX_VALUE), FORMAT.getBytes(UTF_8))) {
-            Rescue.check(
-                    !Version.isRetired(data.version()),
-                    "this node has locked a plan under version 1. Finish that rescue with the release that began it, and run the"
-                            + " node with it until data/rescue-lock is gone");
-            data.remove(DataFolder.RescueFile.LOCK);
-            return Optional.empty();
-        }
-        return file.map(in -> new RescueLock(
-                RescuePlan.decode(in),
-                Roster.decode(in),
-                in.list(Integer.MAX_VALUE, each -> each.list(Roster.MAX_SEATS, Endorsement::decode)),
-                in.flag()));
+        return data.read(DataFolder.RescueFile.LOCK)
+                .map(Decoder::new)
+                .filter(RescueLock::hasFormat)
+                .map(in -> new RescueLock(
+                        RescuePlan.decode(in),
+                        Roster.decode(in),
+                        in.list(Integer.MAX_VALUE, each -> each.list(Roster.MAX_SEATS, Endorsement::decode)),
+                        in.flag()));
+    }
+
+    /** Such a lock is not {@linkplain #read read}. Only the release that made it can sign its restart. */
+    static boolean isOfVersion1(DataFolder data) throws IOException {
+        return data.read(DataFolder.RescueFile.LOCK)
+                .filter(bytes -> !hasFormat(new Decoder(bytes)))
+                .isPresent();
+    }
+
+    private static boolean hasFormat(Decoder in) {
+        return Arrays.equals(in.bytes(Integer.MAX_VALUE), FORMAT.getBytes(UTF_8));
     }
 
     /** @param inForce an epoch whose beginning the ledger holds on disk */

@@ -1,5 +1,6 @@
 package coop.tidewater.node.rescue;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.CheckedEvent;
@@ -85,12 +86,12 @@ class SpoiledEvidenceTest {
         var remains = new Remains(genesis);
         try {
             remains.add(
-                    Remains.encode(List.of(), liars.certified(), List.of(new Block(certified, spoiled)), List.of()));
+                    Remains.encode(List.of(), liars.certified(), List.of(new Block(certified, spoiled)), LoggedEvents.NONE));
         } catch (MalformedException passedOver) {
             return;
         }
         Ledger honest = Ledger.open(genesis, founded.copy());
-        new LastBlocks(honest, remains).derive();
+        new LastBlocks(new StoppedLedger(() -> new LiveEngine(honest)), remains, Hash.ZERO, Optional.empty()).derive();
         assertThat(honest.blocks(1, Long.MAX_VALUE))
                 .as("the blocks that an honest node now holds for good")
                 .allMatch(block -> Lineage.of(genesis).certifies(block), "is as certified");

@@ -19,6 +19,7 @@ final class LastResort {
     private final Counters counters;
     private long height;
     private long pieces;
+    private boolean hasTried;
 
     /** Counted in sweeps, since the ledger last took a block or a piece of a snapshot. */
     private long idleMillis;
@@ -32,7 +33,7 @@ final class LastResort {
     /** Whether the ledger is of a version that no node runs, or has gone back further than the event log can bring it forward. */
     boolean isNeeded() {
         if (certifier.isSuspended()) {
-            return Version.isRetired(certifier.roster().version()) || readGate.isBehindItsLog();
+            return isRetired() || readGate.isBehindItsLog();
         }
         return readGate.isBehindItsLogBy(Rules.MAX_STANDARD_DEPTH) && certifier.backlogBlocks() == 0;
     }
@@ -44,11 +45,17 @@ final class LastResort {
         pieces = counters.count(Mark.PIECES_KEPT);
     }
 
+    /** A ledger of a retired version has nothing else to wait for, and the network may be standing still until it has come on. */
     boolean isDue() {
-        return idleMillis >= PATIENCE_MILLIS;
+        return idleMillis >= PATIENCE_MILLIS || (!hasTried && isRetired());
+    }
+
+    private boolean isRetired() {
+        return Version.isRetired(certifier.roster().version());
     }
 
     void waitAgain() {
+        hasTried = true;
         idleMillis = 0;
     }
 }

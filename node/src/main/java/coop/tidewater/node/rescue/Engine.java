@@ -1,0 +1,43 @@
+package coop.tidewater.node.rescue;
+
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Lineage;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+/** A stopped node's ledger, under the rules of the version that it is in. */
+sealed interface Engine extends AutoCloseable permits LiveEngine, Version1Engine {
+    /** Whether it holds all that the next block needs, and that block is of its version. */
+    boolean canApply();
+
+    Anchor certified();
+
+    /** Up to the epoch of the block after {@link #certified()}. */
+    Lineage lineage();
+
+    Optional<Block> block(long height);
+
+    /** The newest block that it has computed. */
+    BlockHeader applied();
+
+    /**
+     * Applies the rounds of the present epoch that the events decide, and gives their blocks.
+     *
+     * @param stopsAfter asked about the newest block before each further one
+     */
+    List<BlockHeader> applyDecided(LoggedEvents events, Predicate<BlockHeader> stopsAfter);
+
+    void replay(Block block);
+
+    BlockHeader restart(Hash nonce);
+
+    /** Takes the checked certificate of the oldest uncertified block. */
+    void certify(CertifiedHeader block);
+
+    @Override
+    void close();
+}

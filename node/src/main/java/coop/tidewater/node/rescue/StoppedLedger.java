@@ -1,0 +1,54 @@
+package coop.tidewater.node.rescue;
+
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.config.NodeConfig;
+import java.nio.file.Path;
+import coop.tidewater.node.Recovery;
+import java.util.function.Supplier;
+import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.protocol.Version;
+/** A stopped node's ledger, or a copy of it. Where it passes from one version to the next, so does its {@link Engine}. */
+final class StoppedLedger implements AutoCloseable {
+    private final Supplier<Engine> opener;
+    private Engine engine;
+
+    StoppedLedger(Supplier<Engine> opener) {
+        this.opener = opener;
+        this.engine = opener.get();
+    }
+
+    /** The live ledger always has a look, since it is what founds an empty folder and checks the certificates. */
+    static StoppedLedger open(NodeConfig config, Genesis genesis, DataFolder data, Path folder) {
+        if (V1Ledger.isIn(folder)) {
+            V1Ledger.open(genesis, folder).close();
+        }
+        return new StoppedLedger(() -> {
+            Ledger live = Recovery.openLedger(config, genesis, data, folder);
+            if (!live.canApply() || !Version.isRetired(live.roster().version())) {
+                return new LiveEngine(live);
+            }
+            live.close();
+            return new Version1Engine(genesis, V1Ledger.open(genesis, folder));
+        });
+    }
+
+    Engine engine() {
+        return engine;
+    }
+
+    void certify(CertifiedHeader block) {
+        engine.certify(block);
+        if (engine instanceof Version1Engine && !engine.canApply() && engine.applied().equals(block.header())) {
+            engine.close();
+            engine = opener.get();
+        }
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+}
