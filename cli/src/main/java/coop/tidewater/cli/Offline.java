@@ -21,9 +21,17 @@ final class Offline {
     @Option(names = "--network", paramLabel = "HASH", description = "The genesis hash to trust (default: that of DIR).")
     private @Nullable String network;
 
+    Home home() {
+        return home;
+    }
+
+    Hash trusted() throws IOException {
+        return network == null ? home.wallet().network().id() : Hash.fromHex(network);
+    }
+
     /** @param verify says what the bytes prove in that network, or throws */
     void check(Path file, String what, BiFunction<byte[], Hash, String> verify) throws IOException {
-        Hash trusted = network == null ? home.wallet().network().id() : Hash.fromHex(network);
+        Hash trusted = trusted();
         try {
             home.say("Valid. " + verify.apply(Files.readAllBytes(file), trusted));
         } catch (MalformedException | UnprovedException e) {

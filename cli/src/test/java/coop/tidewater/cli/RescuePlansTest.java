@@ -1,5 +1,9 @@
 package coop.tidewater.cli;
 
+import java.time.Instant;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.SplittableRandom;
+import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.roster.EpochId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -22,6 +26,8 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.rescue.Rescue;
+import coop.tidewater.node.rescue.GivenUpBlocks;
+import java.io.ByteArrayInputStream;
 import coop.tidewater.node.rescue.ToldEpoch;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
@@ -594,6 +600,22 @@ class RescuePlansTest {
         String said = Files.readString(node(BEST).outputFile());
         assertThat(said).contains("a rescue has given up");
         assertThat(said.substring(0, said.indexOf("a rescue has given up"))).doesNotContain("serving");
+
+        Hash network = NodeConfig.read(node(BEST).configFile()).readGenesis().hash();
+        try (DataFolder data = DataFolder.open(node(BEST).data(), network, BEST)) {
+            assertThat(data.emptySetAside(Instant.MAX)).contains(aside);
+        }
+        String advice = said.lines().filter(line -> line.contains("rescue given-up")).findFirst().orElseThrow();
+        Path record = Path.of(lastWord(advice));
+        assertThat(terminal.succeeds("net", "rescue given-up " + record)).contains("posts", POST);
+        byte[] whole = Files.readAllBytes(record);
+        var dice = new SplittableRandom(1);
+        for (int tries = 0; tries < 200; tries++) {
+            byte[] spoiled = Arrays.copyOf(whole, dice.nextBoolean() ? whole.length : 1 + dice.nextInt(whole.length));
+            spoiled[dice.nextInt(spoiled.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
+            assertThatThrownBy(() -> GivenUpBlocks.read(new ByteArrayInputStream(spoiled), network, _ -> {}))
+                    .isInstanceOfAny(MalformedException.class, UnprovedException.class);
+        }
     }
 
     @Test

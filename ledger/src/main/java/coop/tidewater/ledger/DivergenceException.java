@@ -7,7 +7,10 @@ public final class DivergenceException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final long firstOpenEpoch;
-    private final boolean isOnDisk;
+    
+    /** Or 0 if the ledger holds none. */
+    private final long firstGivenUpHeight;
+
     private final boolean isInTheLog;
 
     public DivergenceException(BlockHeader own, BlockHeader certified) {
@@ -15,24 +18,23 @@ public final class DivergenceException extends RuntimeException {
                 "this node's block " + own.height() + " is not the certified one: it computed " + own
                         + ", but the network certified " + certified,
                 certified.nextEpoch(),
-                false,
+                0,
                 false);
     }
 
-    private DivergenceException(String message, long firstOpenEpoch, boolean isOnDisk, boolean isInTheLog) {
+    private DivergenceException(String message, long firstOpenEpoch, long firstGivenUpHeight, boolean isInTheLog) {
         super(message);
         this.firstOpenEpoch = firstOpenEpoch;
         this.isInTheLog = isInTheLog;
-        this.isOnDisk = isOnDisk;
+        this.firstGivenUpHeight = firstGivenUpHeight;
     }
 
     /** For a ledger that holds certified blocks which a rescue went on without. */
     public static DivergenceException abandoned(BlockHeader own, BlockHeader end) {
         return new DivergenceException(
-                "a rescue has given up this node's blocks " + end.height() + " to " + own.height()
-                        + ". Copy its ledger once that is set aside, since it may be the only record of their receipts",
+                "a rescue has given up this node's blocks " + end.height() + " to " + own.height(),
                 end.nextEpoch(),
-                true,
+                end.height(),
                 own.nextEpoch() > end.epoch());
     }
 
@@ -41,7 +43,7 @@ public final class DivergenceException extends RuntimeException {
         return new DivergenceException(
                 "a rescue has given up the epoch " + firstEpoch + " that this node's event log is of",
                 firstEpoch,
-                false,
+                0,
                 true);
     }
 
@@ -52,7 +54,12 @@ public final class DivergenceException extends RuntimeException {
 
     /** Whether the ledger has saved a block that is not the network's. */
     public boolean isOnDisk() {
-        return isOnDisk;
+        return firstGivenUpHeight > 0;
+    }
+
+    /** Of the blocks that are {@linkplain #isOnDisk() on the disk}. */
+    public long firstGivenUpHeight() {
+        return firstGivenUpHeight;
     }
 
     /** All epochs before it have ended, as the certified block shows. */

@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import coop.tidewater.ledger.Ledger;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -10,6 +11,7 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.api.NodeStatus;
 import java.io.File;
+import coop.tidewater.node.rescue.GivenUpBlocks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,6 +147,12 @@ final class Supervisor implements AutoCloseable {
             // A rescue may have ended an epoch short of what this node's log decides, which it would only decide again.
             if (failure instanceof DivergenceException divergence) {
                 data.raiseFirstOpenEpoch(divergence.firstOpenEpoch());
+            }
+            if (failure instanceof DivergenceException lost && lost.isOnDisk()) {
+                try (Ledger ledger = Recovery.openLedger(config, config.readGenesis(), data)) {
+                    Path record = GivenUpBlocks.save(ledger, lost.firstGivenUpHeight(), config.dataFolder());
+                    LOG.log(WARNING, "members may hold receipts that the network has lost. See them with: commons rescue given-up " + record);
+                }
             }
             Path evidence = data.keepEvidence(String.valueOf(failure.getMessage()));
             if (failure instanceof DivergenceException divergence && divergence.isInTheLog()) {
