@@ -158,6 +158,10 @@ public final class LastSigned {
         return restart.firstEpoch;
     }
 
+    public boolean hasSignedARestartInto(long epoch) {
+        return restart.firstEpoch == epoch && restart.block.isPresent();
+    }
+
     public boolean hasSignedRestart(Hash block) {
         return restart.block.equals(Optional.of(block));
     }
@@ -198,7 +202,7 @@ public final class LastSigned {
             throw new SetupException("this node has given up epoch " + (restart.firstEpoch - 1)
                     + " too, so that restart is out of date");
         }
-        if (restart.firstEpoch == firstEpoch && restart.block.isPresent() && !hasSignedRestart(block)) {
+        if (hasSignedARestartInto(firstEpoch) && !hasSignedRestart(block)) {
             throw new SetupException(
                     "this node has signed another restart, and signs only once. Have it make the plan, which will be of that one");
         }
