@@ -1,33 +1,34 @@
 package coop.tidewater.cli;
 
-import picocli.CommandLine.Command;
-import coop.tidewater.cli.user.CommandException;
-import java.time.Duration;
-import coop.tidewater.client.Endpoint;
-import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.state.Governance;
-import coop.tidewater.cli.user.Home;
-import coop.tidewater.client.LedgerClient;
-import coop.tidewater.protocol.proof.Lineage;
-import java.util.List;
-import picocli.CommandLine.Mixin;
 import coop.tidewater.cli.doctor.NetworkChecks;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.protocol.api.NodeStatus;
-import java.util.Optional;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import coop.tidewater.client.Patience;
-import coop.tidewater.protocol.proof.Query;
-import java.util.concurrent.TimeUnit;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.node.net.VersionProbe;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Governance;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 /** No release runs both version 1 and version 2, so the network stands still until its nodes are restarted. This lets a script do that. */
 @Command(
         name = "await-upgrade",
-        description = "Beside a node of version 1, wait until that version has ended. Then restart the node with this release.")
+        description =
+                "Beside a node of version 1, wait until that version has ended. Then restart the node with this release.")
 final class AwaitUpgradeCommand implements Task {
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -73,9 +74,12 @@ final class AwaitUpgradeCommand implements Task {
             return false;
         }
         // Peers that halt hang up, so a node that is a little behind never hears of the end.
-        try (var probe = new VersionProbe(config, client.verifier().lineage().orElse(Lineage.of(genesis)), governance)) {
+        try (var probe =
+                new VersionProbe(config, client.verifier().lineage().orElse(Lineage.of(genesis)), governance)) {
             probe.startCalling();
-            while (statusOf(client).filter(node -> hasItsPeers(node) || hasHaltedAtTheEnd(node)).isEmpty()) {
+            while (statusOf(client)
+                    .filter(node -> hasItsPeers(node) || hasHaltedAtTheEnd(node))
+                    .isEmpty()) {
                 if (probe.provesTheMoveWithin(POLL_PERIOD)) {
                     return true;
                 }
@@ -86,7 +90,8 @@ final class AwaitUpgradeCommand implements Task {
 
     private boolean hasItsPeers(NodeStatus node) {
         return node.isServing()
-                && governance.stream().allMatch(known -> node.peers() + 1 >= known.roster().supermajority());
+                && governance.stream()
+                        .allMatch(known -> node.peers() + 1 >= known.roster().supermajority());
     }
 
     private static boolean hasHaltedAtTheEnd(NodeStatus node) {

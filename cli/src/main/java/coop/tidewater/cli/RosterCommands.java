@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.Version;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.founding.SharedFolder;
@@ -11,6 +10,7 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.proof.Query;
@@ -31,7 +31,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "roster", subcommands = AwaitUpgradeCommand.class, description = "As an operator, propose, approve and enact changes to the network.")
+@Command(
+        name = "roster",
+        subcommands = AwaitUpgradeCommand.class,
+        description = "As an operator, propose, approve and enact changes to the network.")
 final class RosterCommands {
     private static final String DESCRIPTOR = "DESCRIPTOR";
     private static final int LAG_SECONDS = 5;

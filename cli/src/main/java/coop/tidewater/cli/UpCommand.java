@@ -1,9 +1,9 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.cli.demo.DemoNetwork;
+import coop.tidewater.cli.demo.LocalMove;
 import coop.tidewater.cli.demo.NodeProcesses;
 import coop.tidewater.cli.demo.Ports;
-import coop.tidewater.cli.demo.LocalMove;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;

@@ -1,10 +1,5 @@
 package coop.tidewater.cli;
 
-import java.time.Instant;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.SplittableRandom;
-import coop.tidewater.protocol.proof.UnprovedException;
-import coop.tidewater.protocol.roster.EpochId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,9 +20,8 @@ import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.rescue.Rescue;
 import coop.tidewater.node.rescue.GivenUpBlocks;
-import java.io.ByteArrayInputStream;
+import coop.tidewater.node.rescue.Rescue;
 import coop.tidewater.node.rescue.ToldEpoch;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
@@ -35,19 +29,25 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -605,7 +605,10 @@ class RescuePlansTest {
         try (DataFolder data = DataFolder.open(node(BEST).data(), network, BEST)) {
             assertThat(data.emptySetAside(Instant.MAX)).contains(aside);
         }
-        String advice = said.lines().filter(line -> line.contains("rescue given-up")).findFirst().orElseThrow();
+        String advice = said.lines()
+                .filter(line -> line.contains("rescue given-up"))
+                .findFirst()
+                .orElseThrow();
         Path record = Path.of(lastWord(advice));
         assertThat(terminal.succeeds("net", "rescue given-up " + record)).contains("posts", POST);
         byte[] whole = Files.readAllBytes(record);
@@ -955,7 +958,10 @@ class RescuePlansTest {
         honest.bytes(Integer.MAX_VALUE);
         propose(new Encoder()
                 .bytes(remains.toBytes())
-                .list(List.of(honest.list(Integer.MAX_VALUE, BlockHeader::decode).getLast()), BlockHeader::encode)
+                .list(
+                        List.of(honest.list(Integer.MAX_VALUE, BlockHeader::decode)
+                                .getLast()),
+                        BlockHeader::encode)
                 .raw(honest.raw(honest.remaining()))
                 .toBytes());
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, ALL));

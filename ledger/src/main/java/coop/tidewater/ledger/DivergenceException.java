@@ -7,7 +7,7 @@ public final class DivergenceException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final long firstOpenEpoch;
-    
+
     /** Or 0 if the ledger holds none. */
     private final long firstGivenUpHeight;
 

@@ -1,7 +1,7 @@
 package coop.tidewater.node;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;

@@ -1,6 +1,5 @@
 package coop.tidewater.node;
 
-import coop.tidewater.protocol.Version;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -21,6 +20,7 @@ import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.node.rescue.LockSweeper;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;

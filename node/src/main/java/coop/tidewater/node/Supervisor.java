@@ -1,17 +1,17 @@
 package coop.tidewater.node;
 
-import coop.tidewater.ledger.Ledger;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.DivergenceException;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.rescue.GivenUpBlocks;
 import coop.tidewater.protocol.api.NodeStatus;
 import java.io.File;
-import coop.tidewater.node.rescue.GivenUpBlocks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,7 +151,10 @@ final class Supervisor implements AutoCloseable {
             if (failure instanceof DivergenceException lost && lost.isOnDisk()) {
                 try (Ledger ledger = Recovery.openLedger(config, config.readGenesis(), data)) {
                     Path record = GivenUpBlocks.save(ledger, lost.firstGivenUpHeight(), config.dataFolder());
-                    LOG.log(WARNING, "members may hold receipts that the network has lost. See them with: commons rescue given-up " + record);
+                    LOG.log(
+                            WARNING,
+                            "members may hold receipts that the network has lost. See them with: commons rescue given-up "
+                                    + record);
                 }
             }
             Path evidence = data.keepEvidence(String.valueOf(failure.getMessage()));

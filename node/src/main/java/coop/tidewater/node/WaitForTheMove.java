@@ -1,22 +1,22 @@
 package coop.tidewater.node;
 
-import coop.tidewater.node.config.DataFolder;
-import java.time.Duration;
-import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.state.Governance;
-import java.io.IOException;
-import coop.tidewater.protocol.proof.Lineage;
-import coop.tidewater.node.config.NodeConfig;
-import java.util.Optional;
-import coop.tidewater.node.config.SetupException;
-import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.protocol.proof.UnprovedException;
-import coop.tidewater.migrate.V1Ledger;
-import coop.tidewater.protocol.Version;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.net.VersionProbe;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.state.Governance;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Holds a node back from a data folder of version 1 until the network has left that version. Once the folder is carried over, the old
@@ -30,9 +30,10 @@ final class WaitForTheMove {
     /** A node that is only late has its proof by then. */
     private static final int QUESTIONS_BEFORE_WARNING = 4;
 
-    private static final String ADVICE = "this data folder is of version 1, which this release does not run, and no peer has shown that the"
-            + " network has moved to version 2. The node waits for that, and has changed nothing. If the network still runs version 1,"
-            + " start the old release again. If it has stopped, carry it over by a rescue. CHANGELOG.md has the steps";
+    private static final String ADVICE =
+            "this data folder is of version 1, which this release does not run, and no peer has shown that the"
+                    + " network has moved to version 2. The node waits for that, and has changed nothing. If the network still runs version 1,"
+                    + " start the old release again. If it has stopped, carry it over by a rescue. CHANGELOG.md has the steps";
 
     private WaitForTheMove() {}
 

@@ -1,26 +1,26 @@
 package coop.tidewater.cli.demo;
 
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.migrate.V1Log;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.rescue.Rescue;
+import coop.tidewater.node.rescue.ToldEpoch;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import coop.tidewater.node.config.DataFolder;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.crypto.Hash;
-import java.io.IOException;
-import java.time.InstantSource;
 import java.util.List;
-import coop.tidewater.node.config.NodeConfig;
-import coop.tidewater.node.config.NodeFolder;
-import java.nio.file.Path;
-import coop.tidewater.node.rescue.Rescue;
 import java.util.Set;
-import coop.tidewater.node.config.SetupException;
-import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.migrate.V1Log;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.node.rescue.ToldEpoch;
 
 /** Carries a stopped local network from version 1 to version 2, by taking every step of a rescue for each of its nodes. */
 public final class LocalMove {

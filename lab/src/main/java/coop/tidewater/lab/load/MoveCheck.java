@@ -1,30 +1,32 @@
 package coop.tidewater.lab.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.Statement;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.wire.Encoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.client.Endpoint;
-import java.util.stream.Gatherers;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.stream.IntStream;
-import coop.tidewater.client.LedgerClient;
 import java.util.List;
-import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.protocol.action.Operation;
 import java.util.Optional;
-import coop.tidewater.client.Patience;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.api.Response;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.client.Statement;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
 /**
  * The members of lab/move. They pay and post until the standard input ends. Then every node must still have all that they were told,
  * and none of it twice.
@@ -73,12 +75,15 @@ public final class MoveCheck {
     }
 
     private static SigningKey keyOf(int member) {
-        return SigningKey.fromSeed(Hash.of(new Encoder().text("a member of lab/move").varint(member)).bytes());
+        return SigningKey.fromSeed(
+                Hash.of(new Encoder().text("a member of lab/move").varint(member))
+                        .bytes());
     }
 
     /** In the order in which the receipts came. */
     private List<Done> load(int perSecond) throws InterruptedException {
-        List<SigningKey> keys = IntStream.range(0, MEMBERS).mapToObj(MoveCheck::keyOf).toList();
+        List<SigningKey> keys =
+                IntStream.range(0, MEMBERS).mapToObj(MoveCheck::keyOf).toList();
         var sent = new ArrayList<CompletableFuture<Done>>();
         Thread input = Thread.ofPlatform().daemon().start(IO::readln);
         try (var client = LedgerClient.of(network, nodes, PATIENCE)) {
@@ -88,7 +93,8 @@ public final class MoveCheck {
                 Operation operation = text.<Operation>map(words -> Operation.Publish.of(0, words.getBytes(UTF_8)))
                         .orElse(new Operation.Transfer((member + 1) % MEMBERS, 1));
                 Action action = Action.sign(network, member, keys.get(member), count / MEMBERS, operation);
-                sent.add(client.submit(action).thenApply(receipt -> new Done(action, text, receipt, System.nanoTime())));
+                sent.add(
+                        client.submit(action).thenApply(receipt -> new Done(action, text, receipt, System.nanoTime())));
             }
             return sent.stream()
                     .map(CompletableFuture::join)
@@ -98,10 +104,13 @@ public final class MoveCheck {
     }
 
     private void verify(List<Done> done) {
-        List<Done> old = done.stream().filter(each -> each.receipt.block().header().epoch() == 0).toList();
+        List<Done> old = done.stream()
+                .filter(each -> each.receipt.block().header().epoch() == 0)
+                .toList();
         require(!old.isEmpty() && old.size() < done.size(), "both versions gave receipts");
         require(done.stream().allMatch(each -> each.receipt.outcome().succeeded()), "every action succeeded");
-        long last = old.stream().mapToLong(each -> each.receipt.position()).max().orElseThrow();
+        long last =
+                old.stream().mapToLong(each -> each.receipt.position()).max().orElseThrow();
         for (Endpoint node : nodes) {
             try (var client = LedgerClient.of(network, List.of(node), Patience.BULK)) {
                 List<Done> asked = done.stream()
@@ -115,13 +124,15 @@ public final class MoveCheck {
                 IntStream.range(0, MEMBERS).forEach(member -> verifyAccount(member, done, client));
             }
         }
-        System.out.println(old.size() + " receipts of version 1 and " + (done.size() - old.size()) + " of version 2 are kept");
+        System.out.println(
+                old.size() + " receipts of version 1 and " + (done.size() - old.size()) + " of version 2 are kept");
     }
 
     /** The action is sent again too, which its account would show if it were done twice. */
     private static boolean isKept(Done done, LedgerClient client) {
         Receipt kept = client.submit(done.action)
-                .exceptionallyCompose(_ -> client.entryAt(done.receipt.position()).thenApply(Response.Entry::receipt))
+                .exceptionallyCompose(
+                        _ -> client.entryAt(done.receipt.position()).thenApply(Response.Entry::receipt))
                 .join();
         return kept.actionId().equals(done.action.id())
                 && kept.position() == done.receipt.position()
@@ -147,7 +158,8 @@ public final class MoveCheck {
         client.haveSeen(expected.lastKey());
         Statement statement = Statement.of(client, member, Statement.Period.ALL);
         var lines = new TreeMap<Long, Long>();
-        long opening = statement.read(entry -> lines.put(entry.line().position(), entry.line().change()));
+        long opening = statement.read(
+                entry -> lines.put(entry.line().position(), entry.line().change()));
         require(opening == CREDITS && lines.equals(expected), "the statement of m" + member + " has each payment once");
     }
 

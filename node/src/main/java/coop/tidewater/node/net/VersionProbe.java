@@ -1,25 +1,26 @@
 package coop.tidewater.node.net;
 
-import java.util.ArrayList;
-import java.util.concurrent.CountDownLatch;
-import coop.tidewater.protocol.wire.Decoder;
-import java.time.Duration;
-import coop.tidewater.protocol.state.Governance;
-import java.util.HashMap;
-import java.util.HashSet;
-import coop.tidewater.protocol.proof.Lineage;
-import java.util.List;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Map;
-import coop.tidewater.replica.wire.Message;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
-import java.util.Optional;
-import coop.tidewater.protocol.crypto.PublicKey;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.replica.wire.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Asks a node's peers for the changes of roster, until those prove that the network has left the versions which are retired. It reads
  * and writes no file, and signs nothing but its handshakes.

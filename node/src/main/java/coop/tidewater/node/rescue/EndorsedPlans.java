@@ -1,8 +1,8 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.rescue.Endorsement.Subject;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
@@ -29,7 +29,9 @@ record EndorsedPlans(List<Subject> subjects) {
 
     /** Whether that restart's nonce came from an offer of this folder's, so that it is younger than the folder. */
     boolean sawTheMakingOf(Hash restart) {
-        return subjects.stream().anyMatch(subject -> subject.hasItsOwnNonce() && subject.restart().equals(restart));
+        return subjects.stream()
+                .anyMatch(
+                        subject -> subject.hasItsOwnNonce() && subject.restart().equals(restart));
     }
 
     void writeWith(Subject next, DataFolder data) throws IOException {

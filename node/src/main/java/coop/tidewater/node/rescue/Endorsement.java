@@ -1,9 +1,9 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
@@ -24,7 +24,8 @@ record Endorsement(int id, Subject subject, boolean isWorkedOut, Signature signa
                     plan.hash(network),
                     plan.closing(),
                     plan.timeMillis(),
-                    plan.restart().hash(network), plan.hasItsOwnNonce());
+                    plan.restart().hash(network),
+                    plan.hasItsOwnNonce());
         }
 
         boolean supersedes(Subject other) {

@@ -1,14 +1,15 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Lineage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+
 /** A stopped node's ledger, under the rules of the version that it is in. */
 sealed interface Engine extends AutoCloseable permits LiveEngine, Version1Engine {
     /** Whether it holds all that the next block needs, and that block is of its version. */

@@ -1,21 +1,20 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.crypto.BlsPublicKey;
-import java.util.stream.Collectors;
-import coop.tidewater.protocol.roster.Committee;
-import java.util.function.Consumer;
-import coop.tidewater.protocol.Genesis;
-import java.io.IOException;
-import coop.tidewater.ledger.Ledger;
-import coop.tidewater.protocol.proof.Lineage;
-import java.util.List;
-import java.util.Optional;
-import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.roster.Seat;
-import java.util.Set;
 import static coop.tidewater.node.rescue.Rescue.check;
 
 import coop.tidewater.node.rescue.LastBlocks.Uncertified;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Holds a plan against a node's own disk and against the offers in the folder. Each check throws if the plan would lose something. */
 final class Examination {
@@ -56,7 +55,10 @@ final class Examination {
         check(
                 !isCurrent
                         || ledger.engine().applied().equals(plan.restart())
-                        || ledger.engine().applied().hash(closing.network()).equals(plan.restart().previous()),
+                        || ledger.engine()
+                                .applied()
+                                .hash(closing.network())
+                                .equals(plan.restart().previous()),
                 DOES_NOT_FOLLOW);
 
         int planned = remains.eventCount();
@@ -127,7 +129,11 @@ final class Examination {
                 plan.takingPart(closing.roster()).stream().map(Seat::blockKey).collect(Collectors.toSet());
         Roster signers = block.signers().roster();
         check(
-                signers.seats().stream().map(Seat::blockKey).filter(held::contains).count() >= signers.supermajority(),
+                signers.seats().stream()
+                                .map(Seat::blockKey)
+                                .filter(held::contains)
+                                .count()
+                        >= signers.supermajority(),
                 "too few who take part have the keys to certify block "
                         + block.header().height()
                         + ". Get an offer that holds that block, or take out the one that tells of a later epoch");

@@ -1,43 +1,44 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.action.Action;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.client.RosterChain;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedException;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
-import java.util.function.Consumer;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.proof.EpochChange;
-import java.nio.file.Files;
-import coop.tidewater.node.log.FolderDisk;
-import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
-import java.io.IOException;
-import coop.tidewater.protocol.proof.Inclusion;
-import java.io.InputStream;
-import coop.tidewater.ledger.Ledger;
-import coop.tidewater.protocol.proof.Lineage;
-import java.util.List;
-import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.protocol.crypto.MerkleTree;
-import coop.tidewater.ledger.state.NotHeldException;
-import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import java.nio.file.Path;
-import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Inclusion;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.client.RosterChain;
-import coop.tidewater.protocol.action.Transaction;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * The record of the certified blocks that a rescue went on without, with their posts' texts. A late disk may be the only place that has
@@ -54,7 +55,8 @@ public final class GivenUpBlocks {
     /** Gives the file, which is durable by then. It is named for the newest block, so a repeat replaces it and nothing else. */
     public static Path save(Ledger ledger, long firstHeight, Path folder) throws IOException {
         BlockHeader newest = ledger.certified().header();
-        Path file = folder.resolve("given-up-%d-%.8s".formatted(newest.height(), newest.hash(ledger.genesis().hash())));
+        Path file = folder.resolve("given-up-%d-%.8s"
+                .formatted(newest.height(), newest.hash(ledger.genesis().hash())));
         try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
             var lineage = new Encoder().text(MAGIC);
             ledger.genesis().encode(lineage);
@@ -65,7 +67,8 @@ public final class GivenUpBlocks {
                 block.encode(record);
                 BlockBody.of(block).leaves().stream()
                         .filter(leaf -> postIn(leaf).isPresent())
-                        .forEach(leaf -> record.bytes(bodyOf(leaf.outcome().created().orElseThrow(), ledger)));
+                        .forEach(leaf ->
+                                record.bytes(bodyOf(leaf.outcome().created().orElseThrow(), ledger)));
                 write(record, out);
                 next = ledger.firstKeptBlock(block.header().height() + 1);
             }
@@ -104,11 +107,13 @@ public final class GivenUpBlocks {
         var in = new DataInputStream(new BufferedInputStream(file));
         var head = new Decoder(next(in));
         MalformedException.require(head.text(MAGIC.length()).equals(MAGIC), "it does not begin with " + MAGIC);
-        Lineage lineage = new RosterChain(Genesis.decode(head), head.list(Integer.MAX_VALUE, EpochChange::decode)).verify(network);
+        Lineage lineage = new RosterChain(Genesis.decode(head), head.list(Integer.MAX_VALUE, EpochChange::decode))
+                .verify(network);
         for (byte[] bytes = next(in); bytes.length > 0; bytes = next(in)) {
             var record = new Decoder(bytes);
             Block block = Block.decode(record);
-            UnprovedException.check(lineage.certifies(block), "block " + block.header().height() + " is not as certified");
+            UnprovedException.check(
+                    lineage.certifies(block), "block " + block.header().height() + " is not as certified");
             BlockBody body = BlockBody.of(block);
             List<BlockBody.Leaf> leaves = body.leaves();
             MerkleTree tree = body.actionsTree();

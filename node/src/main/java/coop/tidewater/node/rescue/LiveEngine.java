@@ -1,29 +1,30 @@
 package coop.tidewater.node.rescue;
 
 import coop.tidewater.hashgraph.Admission;
-import coop.tidewater.protocol.proof.Anchor;
-import java.util.ArrayList;
-import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Bls;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.ledger.CheckedEvent;
-import coop.tidewater.protocol.roster.Committee;
-import java.util.Comparator;
-import coop.tidewater.protocol.event.DrawTicket;
-import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.hashgraph.Hashgraph;
-import coop.tidewater.ledger.Ledger;
-import coop.tidewater.protocol.proof.Lineage;
-import java.util.List;
-import coop.tidewater.hashgraph.store.Memo;
-import java.util.Optional;
 import coop.tidewater.hashgraph.OrderedRound;
-import java.util.function.Predicate;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.hashgraph.TicketVerifier;
+import coop.tidewater.hashgraph.store.Memo;
+import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.DrawTicket;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.Roster;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
 /** The rules and the order that this release's nodes run. */
 record LiveEngine(Ledger ledger) implements Engine {
     @Override

@@ -1,11 +1,11 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.Version;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,9 +1,10 @@
 package coop.tidewater.node.rescue;
 
+import coop.tidewater.migrate.V1Event;
 import coop.tidewater.protocol.event.Event;
 import java.util.List;
 import java.util.stream.LongStream;
-import coop.tidewater.migrate.V1Event;
+
 /** The events of one node's logs, or of many. */
 record LoggedEvents(List<Event> live, List<V1Event> ofVersion1) {
     static final LoggedEvents NONE = new LoggedEvents(List.of(), List.of());
@@ -13,7 +14,9 @@ record LoggedEvents(List<Event> live, List<V1Event> ofVersion1) {
     }
 
     long newestEpoch() {
-        return LongStream.concat(live.stream().mapToLong(Event::epoch), ofVersion1.stream().mapToLong(V1Event::epoch))
+        return LongStream.concat(
+                        live.stream().mapToLong(Event::epoch),
+                        ofVersion1.stream().mapToLong(V1Event::epoch))
                 .max()
                 .orElse(0);
     }

@@ -1,13 +1,13 @@
 package coop.tidewater.node.rescue;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import coop.tidewater.protocol.Version;
+
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -56,13 +56,15 @@ record RescueLock(RescuePlan plan, Roster roster, List<List<Endorsement>> ground
     }
 
     /** Any of the earlier plans of one restart may be the one that was signed, so none is forgotten. */
-    static RescueLock after(Optional<RescueLock> before, RescuePlan plan, Roster roster, List<Endorsement> ofAll, boolean hadStopped) {
+    static RescueLock after(
+            Optional<RescueLock> before, RescuePlan plan, Roster roster, List<Endorsement> ofAll, boolean hadStopped) {
         Optional<RescueLock> same = before.filter(lock -> lock.plan.restart().equals(plan.restart()));
         Stream<List<Endorsement>> earlier = same.stream().flatMap(lock -> lock.grounds.stream());
         return new RescueLock(
                 plan,
                 roster,
-                Stream.concat(earlier, Stream.of(ofAll)).distinct().toList(), hadStopped || same.filter(RescueLock::hadStopped).isPresent());
+                Stream.concat(earlier, Stream.of(ofAll)).distinct().toList(),
+                hadStopped || same.filter(RescueLock::hadStopped).isPresent());
     }
 
     /** @param inForce the epoch that is known to have begun */

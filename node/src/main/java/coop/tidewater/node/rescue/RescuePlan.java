@@ -1,10 +1,10 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.roster.EpochId;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
@@ -23,7 +23,13 @@ import java.util.TreeMap;
  * @param offers by id, the digest of the offer of each node that takes part
  * @param timeMillis when it was made, which ranks it among the plans of one rescue
  */
-record RescuePlan(byte[] remains, List<BlockHeader> headers, EpochId closing, Hash nonce, SortedMap<Integer, Hash> offers, long timeMillis) {
+record RescuePlan(
+        byte[] remains,
+        List<BlockHeader> headers,
+        EpochId closing,
+        Hash nonce,
+        SortedMap<Integer, Hash> offers,
+        long timeMillis) {
     private static final String DOMAIN = "commons/rescue-plan/2";
 
     RescuePlan {

@@ -1,15 +1,16 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.node.config.DataFolder;
-import coop.tidewater.protocol.Genesis;
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.node.config.NodeConfig;
-import java.nio.file.Path;
-import coop.tidewater.node.Recovery;
-import java.util.function.Supplier;
 import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.node.Recovery;
+import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+
 /** A stopped node's ledger, or a copy of it. Where it passes from one version to the next, so does its {@link Engine}. */
 final class StoppedLedger implements AutoCloseable {
     private final Supplier<Engine> opener;
@@ -41,7 +42,9 @@ final class StoppedLedger implements AutoCloseable {
 
     void certify(CertifiedHeader block) {
         engine.certify(block);
-        if (engine instanceof Version1Engine && !engine.canApply() && engine.applied().equals(block.header())) {
+        if (engine instanceof Version1Engine
+                && !engine.canApply()
+                && engine.applied().equals(block.header())) {
             engine.close();
             engine = opener.get();
         }

@@ -1,12 +1,13 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.roster.EpochId;
-import coop.tidewater.protocol.proof.Lineage;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.EpochId;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * An epoch as one operator tells the others of it, such as {@code 3:5f0c9a7be2d41c66}.

@@ -1,17 +1,18 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Lineage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import coop.tidewater.migrate.V1Ledger;
-import coop.tidewater.protocol.Version;
+
 /** Version 1's frozen rules and order. Its restart leads to version 2. */
 record Version1Engine(Genesis genesis, V1Ledger ledger) implements Engine {
     @Override

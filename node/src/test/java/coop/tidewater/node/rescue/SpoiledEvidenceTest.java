@@ -1,6 +1,5 @@
 package coop.tidewater.node.rescue;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.CheckedEvent;
@@ -32,6 +31,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,8 +85,8 @@ class SpoiledEvidenceTest {
                 .bytes();
         var remains = new Remains(genesis);
         try {
-            remains.add(
-                    Remains.encode(List.of(), liars.certified(), List.of(new Block(certified, spoiled)), LoggedEvents.NONE));
+            remains.add(Remains.encode(
+                    List.of(), liars.certified(), List.of(new Block(certified, spoiled)), LoggedEvents.NONE));
         } catch (MalformedException passedOver) {
             return;
         }

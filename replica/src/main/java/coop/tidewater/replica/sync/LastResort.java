@@ -1,12 +1,14 @@
 package coop.tidewater.replica.sync;
 
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.hashgraph.Rules;
-import static coop.tidewater.replica.Tuning.STALL_MILLIS;
-import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
-import coop.tidewater.protocol.Version;
+
 /**
  * Says when a node takes a snapshot that too few peers offer to include an honest one. Its certificate makes that safe. But a liar may
  * offer one and not serve it, so it is only for a ledger that cannot go on by itself, and only once nothing else has moved it for a while.

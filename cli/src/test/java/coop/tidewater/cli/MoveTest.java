@@ -1,0 +1,169 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.Version1Folder.Moment;
+import coop.tidewater.cli.demo.DemoNetwork;
+import coop.tidewater.cli.demo.LocalMove;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.node.Node;
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Receipt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes of version 1 that come to the move too early or too late, and moves that are cut short. */
+@Tag("long")
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MoveTest {
+    private static final int LAGGARD = 3;
+
+    private final Path folder;
+    private final Terminal terminal;
+    private final Deque<AutoCloseable> running = new ArrayDeque<>();
+    private Version1Folder old;
+    private List<NodeFolder> nodes;
+
+    MoveTest(@TempDir Path folder) {
+        this.folder = folder;
+        terminal = new Terminal(folder);
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        while (!running.isEmpty()) {
+            running.pop().close();
+        }
+    }
+
+    @Test
+    void aStartThatIsTooEarlySaysWhatToDoAndLeavesTheFolderToTheOldRelease() throws Exception {
+        unpack(Moment.KILLED);
+        Map<Path, Hash> before = dataOf(0);
+
+        startProcess(0);
+        while (!Files.readString(old.node(0).outputFile()).contains("start the old release again")) {
+            Thread.sleep(100);
+        }
+        stop();
+
+        assertThat(dataOf(0)).isNotEmpty().isEqualTo(before);
+    }
+
+    @Test
+    void soDoesARescueUntilItsNodeLocks() throws IOException {
+        unpack(Moment.KILLED);
+        Map<Path, Hash> before = dataOf(1);
+
+        rescueUpTo("lock", 1);
+
+        assertThat(dataOf(1)).isNotEmpty().isEqualTo(before);
+        assertThat(old.node(0).data().resolve("version")).hasContent("2");
+    }
+
+    @Test
+    void aNodeThatMissedTheEndLearnsOfItFromOnePeerAndIsThenCountedOn() throws Exception {
+        unpack(Moment.VOTED);
+        start(0);
+
+        assertThat(terminal.succeeds(
+                        "net", "roster await-upgrade " + old.node(LAGGARD).configFile()))
+                .contains("Restart the node");
+        startProcess(LAGGARD);
+        while (!Files.readString(old.node(LAGGARD).outputFile()).contains("under version 2")) {
+            Thread.sleep(100);
+        }
+        start(1);
+
+        assertGoesOnWithEveryReceipt();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lock, 2", "sign, 3", "finish, 1"})
+    void aMoveThatWasCutShortIsBegunAgain(String step, int doneBy) throws Exception {
+        unpack(Moment.POWER_LOST);
+        rescueUpTo(step, doneBy);
+
+        var move = new LocalMove(old.path(), nodes);
+        assertThat(move.isDue(old.genesis())).isTrue();
+        move.carryOut();
+        assertThat(move.isDue(old.genesis())).isFalse();
+        IntStream.range(1, nodes.size()).forEach(this::start);
+
+        assertGoesOnWithEveryReceipt();
+    }
+
+    private void rescueUpTo(String lastStep, int doneBy) {
+        IntStream.range(0, nodes.size()).forEach(id -> rescue("offer", id, ""));
+        String said = rescue("plan", 0, "").strip();
+        String plan = " --plan " + said.substring(said.lastIndexOf(' ') + 1);
+        List<String> steps = List.of("endorse", "lock", "sign", "finish");
+        for (String step : steps.subList(0, steps.indexOf(lastStep) + 1)) {
+            IntStream.range(0, step.equals(lastStep) ? doneBy : nodes.size())
+                    .forEach(id -> rescue(step, id, plan + (step.equals("endorse") ? " --epoch 0" : "")));
+        }
+    }
+
+    private String rescue(String step, int id, String options) {
+        return terminal.succeeds(
+                "net", "rescue " + step + " " + old.node(id).configFile() + " @net/move-to-version-2" + options);
+    }
+
+    private void assertGoesOnWithEveryReceipt() throws IOException {
+        terminal.succeeds("net", "pay bob 1 --as alice --reference Afterwards --timeout 120");
+        assertThat(terminal.succeeds("net", "roster show")).contains("under version 2");
+        try (var client =
+                LedgerClient.of(old.genesis().hash(), old.wallet().network().nodes(), Patience.STANDARD)) {
+            // Each header holds the hash of the one before.
+            Receipt newest = old.receipts().getLast().receipt();
+            assertThat(client.entryAt(newest.position())
+                            .join()
+                            .receipt()
+                            .block()
+                            .header())
+                    .isEqualTo(newest.block().header());
+        }
+    }
+
+    private void unpack(Moment moment) throws IOException {
+        old = Version1Folder.unpack(moment, folder.resolve("net"));
+        nodes = new DemoNetwork(old.wallet(), Duration.ZERO)
+                .resume(old.genesis(), Terminal.freePorts(Version1Folder.NODES));
+    }
+
+    /** What the old release goes by. */
+    private Map<Path, Hash> dataOf(int id) throws IOException {
+        Map<Path, Hash> contents = old.contentsOf(id);
+        contents.keySet()
+                .removeIf(file ->
+                        !file.toString().matches("data/(ledger|events|version|restored|founded).*|.*[.]signed"));
+        return contents;
+    }
+
+    private void start(int id) {
+        running.push(Node.start(old.config(id), false));
+    }
+
+    private void startProcess(int id) throws IOException {
+        Files.createDirectories(old.node(id).path().resolve("tmp"));
+        Files.writeString(old.node(id).outputFile(), "");
+        Process process = old.node(id).start(256, 1);
+        running.push(() -> process.destroyForcibly().waitFor());
+    }
+}
