@@ -77,6 +77,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [541](541-copies-in-a-backlog.md) Copies in a backlog
 - [542](542-nobody-waits-for-a-slow-node.md) Nobody waits for a slow node
 - [543](543-a-slow-nodes-members.md) A slow node's members
+- [544](544-turns-lost-twice.md) A creator lost its turns twice
 
 ## The ledger
 

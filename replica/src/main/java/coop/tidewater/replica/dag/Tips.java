@@ -31,6 +31,11 @@ public final class Tips {
     /** An event out of turn costs its creator one turn. */
     private final double turns;
 
+    /** By creator: when it last lost a turn, and how many it lost at that moment. */
+    private final long[] turnLostMillis;
+
+    private final int[] turnsJustLost;
+
     private final @Nullable Event[] newest;
     private final BitSet forkers = new BitSet();
 
@@ -53,6 +58,8 @@ public final class Tips {
         this.reputation = reputation;
         this.clock = clock;
         this.turns = (double) pace.eventMillis() / Offence.OUT_OF_TURN.penaltyMillis;
+        this.turnLostMillis = new long[roster.size()];
+        this.turnsJustLost = new int[roster.size()];
         this.newest = new Event[roster.size()];
         this.highestRoundMillis = clock.nowMillis();
     }
@@ -131,6 +138,17 @@ public final class Tips {
 
     void cameOutOfTurn(int creator) {
         reputation.report(seatOf(creator), Offence.OUT_OF_TURN, turns);
+        turnsJustLost[creator] = 1 + (turnLostMillis[creator] == clock.nowMillis() ? turnsJustLost[creator] : 0);
+        turnLostMillis[creator] = clock.nowMillis();
+    }
+
+    /** An event that has had to wait for those that came out of turn is a turn that their creator has lost already. */
+    void cameInTurn(int creator, long arrivedMillis) {
+        long now = clock.nowMillis();
+        if (arrivedMillis < now && turnLostMillis[creator] == now && turnsJustLost[creator] > 0) {
+            turnsJustLost[creator]--;
+            cameInTurnAfterAll(creator);
+        }
     }
 
     void cameInTurnAfterAll(int creator) {
