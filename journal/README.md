@@ -132,6 +132,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [460](460-the-last-slot-beside-the-key.md) The last signed slot, beside the key
 - [461](461-a-version-in-the-roster.md) A version in the roster, raised by a proposal
 - [462](462-a-rescue-is-a-change-of-epoch.md) A rescue is an ordinary change of epoch
+- [510](510-version-1-is-frozen.md) Version 1 is frozen in a module of its own, and its fixtures
+- [511](511-sound-data-is-not-damage.md) Data that a release cannot explain is not damage
 - [520](520-the-move-to-version-2.md) The move to version 2
 - [521](521-what-a-rescue-names.md) What a rescue names, what a late disk keeps, and one sound ledger
 

@@ -39,6 +39,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -337,6 +339,19 @@ class Version1DataTest {
             assertThat(log.events()).isNotEmpty();
             assertThat(log.damage()).singleElement().asString().contains("is damaged at byte");
             assertThat(diskIsOriginal(old, 0, data)).isFalse();
+        }
+    }
+
+    @Test
+    void theOldLogIsEmptiedLikeAllThatIsSetAsideSinceItMayHoldErasedTexts() throws IOException {
+        Version1Folder old = unpack(Moment.VOTED);
+        try (DataFolder data = old.data(0)) {
+            Files.setLastModifiedTime(data.events(), FileTime.fromMillis(0));
+            data.carryOver(old.genesis());
+
+            assertThat(data.emptySetAside(Instant.now().minusSeconds(3600))).isEmpty();
+            assertThat(data.emptySetAside(Instant.now().plusSeconds(3600))).containsExactly(data.version1Events());
+            assertThat(data.version1Events()).isEmptyDirectory();
         }
     }
 

@@ -142,13 +142,14 @@ record Version1Folder(Path path) {
 
     /** @param read gives an account's statement, which may go on beyond what was recorded */
     void assertStatementsBeginAsIn(LongFunction<Stream<Statement.Entry>> read) throws IOException {
-        List<String> recorded = expected("lines");
+        long lastPosition = expected("lines").stream()
+                .mapToLong(row -> Long.parseLong(row.split(" ", 3)[1]))
+                .max()
+                .orElseThrow();
         assertRows(
                 "lines",
                 account -> read.apply(account)
-                        .limit(recorded.stream()
-                                .filter(row -> row.startsWith(account + " "))
-                                .count())
+                        .filter(entry -> entry.line().position() <= lastPosition)
                         .map(entry -> "%d %d %d %d %s"
                                 .formatted(
                                         entry.line().position(),
