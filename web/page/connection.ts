@@ -95,6 +95,12 @@ export class Connection {
     await this.shelf.keep(`restarts/${hash}`, hash);
   }
 
+  /** Whether the network has yet to move. Its nodes then know no named month, no request and no reference in a run's row. */
+  get isInVersion1(): boolean {
+    const { verifier } = this.client;
+    return verifier.roster(verifier.epochId.number).version === 1n;
+  }
+
   /** The ledger's time, as far as this device can tell it. */
   get now(): bigint {
     return BigInt(Date.now() - (this.ageMillis.peek() ?? 0));

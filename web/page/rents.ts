@@ -1,4 +1,5 @@
 /** How a monthly payment stands, for its payer and its recipient alike. The month is that of the device's calendar. */
+
 import {
   type Account,
   accessOf,
@@ -7,8 +8,10 @@ import {
   type Line,
   localMonthOf,
   type Monthly,
+  monthOf,
   startOfMonth,
 } from "../src/index.ts";
+import type { Connection } from "./connection.ts";
 import { monthWords } from "./words.ts";
 
 export interface Rent {
@@ -34,8 +37,15 @@ export function rentsOf(payer: bigint, record: Account | undefined, time: bigint
     }));
 }
 
-export const collectionOf = ({ payer, month, mandate: { name, recipient, amount } }: Rent) =>
-  ({ kind: "collect", payer, name, recipient, amount, month }) as const;
+export function collectionOf(
+  { payer, month, mandate: { name, recipient, amount } }: Rent,
+  { isInVersion1, now }: Pick<Connection, "isInVersion1" | "now">,
+) {
+  if (isInVersion1 && monthOf(now) !== month) {
+    throw new RangeError(`This network still counts months in UTC, so it would pay for ${monthWords(monthOf(now))}.`);
+  }
+  return { kind: "collect", payer, name, recipient, amount, month: isInVersion1 ? undefined : month } as const;
+}
 
 export function rentWords({ mandate, month, isDue, isPaid }: Rent): string {
   if (!isDue)

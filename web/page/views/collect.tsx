@@ -97,7 +97,7 @@ function doubtsOf(rent: Rent, all: readonly Rent[], lines: readonly Line[]): str
 async function collect(session: Session, due: readonly Rent[]): Promise<void> {
   const failures: string[] = [];
   for (const rent of due) {
-    await session.outbox.send(collectionOf(rent)).catch((error) => {
+    await session.outbox.send(collectionOf(rent, session.connection)).catch((error) => {
       const reason = complaint(error).replace(/^./, (first) => first.toLowerCase());
       failures.push(`From ${accountName(rent.payer)}. For “${rent.mandate.name}”: ${reason}`);
     });

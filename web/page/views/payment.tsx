@@ -49,7 +49,7 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
       (isDue || isPaid) && mandate.amount === amount && isSameName(mandate.name, reference),
   );
   const plan = rent
-    ? planRent(rent, rents, lines ?? [])
+    ? planRent(session, rent, rents, lines ?? [])
     : await planTransfer(own, payee.account, terms, rents, lines ?? []);
   if (amount > own.record.balance) throw new RangeError(`You have only ${credits(own.record.balance)}.`);
   const warnings = [
@@ -81,14 +81,14 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   };
 }
 
-function planRent(rent: Rent, all: readonly Rent[], lines: readonly Line[]): Plan {
+function planRent({ connection }: Session, rent: Rent, all: readonly Rent[], lines: readonly Line[]): Plan {
   const { name, held } = rent.mandate;
   const what = `“${name}” for ${monthWords(rent.month)}`;
   if (!rent.isDue) throw new RangeError(`${what} is paid already. A further payment needs another reference.`);
   if (held) throw new RangeError(`Confirm or stop “${name}” first, under Monthly payments.`);
   const line = lookalikeOf(rent, all, lines, "paid");
   return {
-    operation: collectionOf(rent),
+    operation: collectionOf(rent, connection),
     note: `This is ${what}, which then cannot be collected as well.`,
     warnings: [
       line &&
@@ -115,7 +115,10 @@ async function planTransfer(
         line.amount === amount &&
         isSameName(line.reference, reference),
     ) ?? after;
-  const request = made === undefined ? undefined : ({ ...transfer, kind: "payRequest", made } as const);
+  const request =
+    made === undefined || session.connection.isInVersion1
+      ? undefined
+      : ({ ...transfer, kind: "payRequest", made } as const);
   // The ledger would refuse either as a request, so if the member goes on it is a plain transfer.
   const isNamePaid = request && paidRequest(record, request) !== undefined;
   const isForgotten = request && request.made < (record.requests?.completeFrom ?? 0n);

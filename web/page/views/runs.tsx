@@ -44,6 +44,16 @@ function RunFields() {
   );
 }
 
+async function runIn({ connection }: Session, field: Fields, data: FormData): Promise<PaymentRun> {
+  const run = await runOf(field("name"), data.get("rows") as File);
+  if (connection.isInVersion1 && run.rows.some(({ reference }) => reference)) {
+    throw new RangeError(
+      "Until this network has moved to version 2, rows can have no reference. Rename that column to note.",
+    );
+  }
+  return run;
+}
+
 function Payees({ session, rows, balance }: { session: Session; rows: readonly Row[]; balance: bigint }) {
   const total = totalOf(rows);
   return (
@@ -76,7 +86,7 @@ function Payees({ session, rows, balance }: { session: Session; rows: readonly R
 /** The run is made from the officer's own copy of the rows, so two votes add up only if their files agree. */
 export function ApproveRun({ session, account }: Governed) {
   const review = async (field: Fields, data: FormData) => {
-    const run = await runOf(field("name"), data.get("rows") as File);
+    const run = await runIn(session, field, data);
     const { value: known, accountCount } = await session.connection.read(queries.run(account, run.id.name));
     const progress = known && progressOf(known);
     if (progress && (progress.paid === progress.rows || !equal(known.id.root, run.id.root))) {
@@ -141,7 +151,7 @@ export function SendRun({ session }: { session: Session }) {
   };
   const review = async (field: Fields, data: FormData): Promise<Question> => {
     report.value = "";
-    const run = await runOf(field("name"), data.get("rows") as File);
+    const run = await runIn(session, field, data);
     const [rows, { access, record }] = await Promise.all([
       unpaidRows(member, run, connection.once),
       session.read(session.account),

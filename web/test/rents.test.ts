@@ -1,0 +1,23 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { collectionOf } from "../page/rents.ts";
+import { Operation } from "../src/index.ts";
+
+const JANUARY = 12n * 57n;
+const mandate = {
+  kind: "monthly",
+  key: new Uint8Array(32),
+  name: "Rent",
+  recipient: 1n,
+  amount: 3n,
+  nextMonth: JANUARY,
+} as const;
+const rent = { payer: 0n, mandate, month: JANUARY, isDue: true, isPaid: false };
+
+test("a network that has yet to move gets a collection that it knows, and only for the month that is meant", () => {
+  const kindAt = (time: string, isInVersion1: boolean) =>
+    Operation.encode(collectionOf(rent, { isInVersion1, now: BigInt(Date.parse(time)) }))[0];
+  assert.equal(kindAt("2027-01-31T12:00Z", true), 33);
+  assert.throws(() => kindAt("2027-02-01T07:30Z", true), /would pay for Feb 2027/);
+  assert.equal(kindAt("2027-02-01T07:30Z", false), 36);
+});
