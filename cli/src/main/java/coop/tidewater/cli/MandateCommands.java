@@ -8,6 +8,7 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerClock;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
+import coop.tidewater.client.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -18,6 +19,7 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -94,12 +96,15 @@ final class MandateCommands {
     void run(@Mixin Voting voting, @Parameters(paramLabel = "FILE.csv") Path file, @Mixin RunOptions options)
             throws IOException {
         Sheet sheet = Sheet.ofPayments(file);
-        PaymentRun run = sheet.asRun(options.wishFor(sheet).name());
-        long credits = run.rows().stream().mapToLong(Operation.Transfer::amount).reduce(0, Math::addExact);
+        PaymentRun asked = sheet.asRun(options.wishFor(sheet).name());
+        long credits =
+                asked.rows().stream().mapToLong(Operation.Transfer::amount).reduce(0, Math::addExact);
         voting.vote(session -> {
-            session.read(new Query.OfRun(voting.ward(), run.id().name()))
-                    .value()
-                    .filter(known -> known.unpaid().isEmpty() || !known.id().isSameAs(run.id()))
+            Optional<RunRecord> begun = session.read(
+                            new Query.OfRun(voting.ward(), asked.id().name()))
+                    .value();
+            PaymentRun run = Version1Forms.ifNeeded(asked, session.client().verifier());
+            begun.filter(known -> known.unpaid().isEmpty() || !known.id().isSameAs(run.id()))
                     .ifPresent(known -> {
                         throw new CommandException(String.format(
                                 Locale.ROOT,
@@ -149,7 +154,7 @@ final class MandateCommands {
             return;
         }
         boolean hasFailed = false;
-        for (Operation.Collect payment : due.payments()) {
+        for (Operation payment : due.payments()) {
             try {
                 acting.perform(payment);
             } catch (CommandException | CompletionException e) {
@@ -172,7 +177,7 @@ final class MandateCommands {
     }
 
     /** @param withoutMandate the payers who have set up no monthly payment to the signer, or have ended it */
-    private record Dues(List<Operation.Collect> payments, List<Long> withoutMandate, long asOfMillis) {
+    private record Dues(List<Operation> payments, List<Long> withoutMandate, long asOfMillis) {
         void requireMandates() {
             if (gap().isPresent()) {
                 throw new CommandException(gap().get() + ". Nothing else is due.");
@@ -209,7 +214,7 @@ final class MandateCommands {
     }
 
     private static Dues duesFrom(List<String> payers, Acting acting) throws IOException {
-        var due = new ArrayList<Operation.Collect>();
+        var due = new ArrayList<Operation>();
         var withoutMandate = new ArrayList<Long>();
         long signer = acting.signersAccount();
         long oldestMillis = Long.MAX_VALUE;
@@ -228,6 +233,8 @@ final class MandateCommands {
                         .filter(monthly -> monthly.isDueIn(month))
                         .map(monthly -> new Operation.Collect(
                                 payer, monthly.name(), monthly.recipient(), monthly.amount(), month))
+                        .map(collect ->
+                                Version1Forms.ifNeeded(collect, session.client().verifier()))
                         .forEach(due::add);
                 oldestMillis = Math.min(oldestMillis, session.lastReadMillis());
             }

@@ -129,6 +129,18 @@ class RunsTest {
     }
 
     @Test
+    void aTreasuryPaysASheetThatWasApprovedWhileItsReferencesWereIgnored() throws IOException {
+        write("wages.csv", "account,credits,note\n1-95,3,May");
+        network.succeeds("access officers bob carol --as alice");
+        network.succeeds("mandate run @wages.csv --run May --for alice --as bob");
+        network.succeeds("mandate run @wages.csv --run May --for alice --as carol");
+
+        write("wages.csv", "account,credits,reference\n1-95,3,May");
+
+        assertThat(network.succeeds("pay @wages.csv --as alice --run May")).contains("1 of 1 rows done");
+    }
+
+    @Test
     void aPayRunDoesNotWipeOutAnEnrolmentOfTheSameName() throws IOException {
         write("new.csv", "code\n" + NewKey.forEnrolment(SigningKey.generate()).code());
         network.succeeds("enrol @new.csv --as steward --run May");

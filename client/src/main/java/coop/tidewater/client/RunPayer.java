@@ -96,10 +96,12 @@ public final class RunPayer {
     public RunRecord check() {
         // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
         Reading<Account> account = client.readNewest(new Query.OfAccount(payer)).join();
+        run = Version1Forms.ifNeeded(run, client.verifier());
         long balance = account.value().map(Account::balance).orElse(0L);
-        long approved = account.value()
-                .map(found -> approvedCredits(found.accessAt(account.block().timeMillis())))
-                .orElse(0L);
+        Optional<Access> access =
+                account.value().map(found -> found.accessAt(account.block().timeMillis()));
+        run = access.flatMap(this::asApproved).orElse(run);
+        long approved = access.map(this::approvedCredits).orElse(0L);
         RunRecord record = record();
         List<Operation.Transfer> rows = run.rows();
         int highest = 0;
@@ -192,6 +194,14 @@ public final class RunPayer {
         }
     }
 
+    /** Officers who used version 1 have approved the rows without their references. */
+    private Optional<PaymentRun> asApproved(Access access) {
+        return access.board().areOfficers() && access.approvalOf(run.id()).isEmpty()
+                ? Optional.of(run.withoutReferences())
+                        .filter(bare -> access.approvalOf(bare.id()).isPresent())
+                : Optional.empty();
+    }
+
     private long approvedCredits(Access access) {
         if (!access.board().areOfficers()) {
             return Long.MAX_VALUE;
@@ -212,10 +222,7 @@ public final class RunPayer {
 
     /** It may have been begun under another spelling of its name, or by version 1, whose rows had no references. */
     private Optional<PaymentRun> asBegun(RunId begun) {
-        List<Operation.Transfer> bare = run.rows().stream()
-                .map(row -> new Operation.Transfer(row.recipient(), row.amount()))
-                .toList();
-        return Stream.of(run.rows(), bare)
+        return Stream.of(run.rows(), run.withoutReferences().rows())
                 .map(rows -> new PaymentRun(begun.name(), rows))
                 .filter(form -> form.id().equals(begun))
                 .findFirst();

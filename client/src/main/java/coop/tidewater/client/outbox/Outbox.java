@@ -4,6 +4,7 @@ import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Member;
+import coop.tidewater.client.Version1Forms;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -183,7 +184,7 @@ public final class Outbox {
     private Action sign(Intention intent) throws IOException {
         long number = reserveNumbers(intent.account(), intent.key(), 1);
         return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
-                .sign(operationFor(intent));
+                .sign(Version1Forms.ifNeeded(operationFor(intent), client.verifier()));
     }
 
     /** The ledger pays a request once, so one that is meant once more goes as a plain transfer. */

@@ -32,6 +32,15 @@ public final class PaymentRun {
         return rows;
     }
 
+    /** As version 1 made it of the same sheet. */
+    public PaymentRun withoutReferences() {
+        return new PaymentRun(
+                id.name(),
+                rows.stream()
+                        .map(row -> new Operation.Transfer(row.recipient(), row.amount()))
+                        .toList());
+    }
+
     public Operation.PayBatch batch(int index) {
         return new Operation.PayBatch(id, index, tree.path(index), rowsOf(index));
     }
