@@ -1,5 +1,5 @@
 // Who may spend, as docs/ACCESS.md promises it. It knows less than the model and shares no rule with it: only what must have happened first.
-import { folded, monthOf } from './names.js';
+import { folded, monthOf, openMonths } from './names.js';
 
 const DONE = 0;
 const LEAST_QUORUM = 2;
@@ -38,6 +38,7 @@ export function* unauthorised(order) {
     }
     if (kind === 'collect') {
       const month = operation.month ?? monthOf(block.time);
+      if (!openMonths(block.time).includes(month)) yield { position, why: 'it is that month nowhere on earth' };
       const payer = of(operation.payer);
       const grants = payer.grants.filter((grant) => folded(grant.name) === folded(operation.name) && ['recipient', 'amount'].every((field) => grant[field] === operation[field]));
       // An officer's vote may wait for the others' while an earlier mandate is cancelled.

@@ -7,6 +7,8 @@ import { unauthorised } from './authority.js';
 import { Books } from './books.js';
 import { isOfProcessSince } from './history.js';
 import { Model } from './model.js';
+import { folded } from './names.js';
+import { repeats } from './once.js';
 
 const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'frozen', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
 const ACCUSATIONS = ['malformed', 'too-large', 'wrong-network', 'bad-signature'];
@@ -79,7 +81,7 @@ export const checks = {
     const positions = new Map();
     for (const { action, payments } of history.order) {
       for (const [place, { position }] of payments.entries()) {
-        const row = `row ${action.operation.index * BATCH_ROWS + place} of "${action.operation.name}" by account ${action.signer}`;
+        const row = `row ${action.operation.index * BATCH_ROWS + place} of "${folded(action.operation.name)}" by account ${action.signer}`;
         if (positions.has(row)) yield { row, positions: [positions.get(row), position] };
         positions.set(row, position);
       }
@@ -89,6 +91,8 @@ export const checks = {
       if (row >= 0) yield { unpaid: row, payer, name };
     }
   },
+
+  'P3 what has a name is done once': (history) => repeats(history.order),
 
   *'P3 only what its owner signed'(history) {
     const network = history.all('network')[0].id;

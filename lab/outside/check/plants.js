@@ -2,6 +2,7 @@
 import { batchesOf, keyPair, motions, operations, signAction } from '../protocol/actions.js';
 import { checks } from './checks.js';
 import { History } from './history.js';
+import { openMonths } from './names.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID] = [29, 32, 33];
@@ -99,6 +100,10 @@ class Doctored {
     this.change(header, { seats: alter(header.seats) });
   }
 
+  get latestMonth() {
+    return openMonths(this.payment.block.time).at(-1);
+  }
+
   get otherPayment() {
     return this.truth.order.find(({ action }) => action.operation.kind === 'transfer');
   }
@@ -117,9 +122,15 @@ class Doctored {
 const OFFICERS = [1e6, 1e6 + 1];
 const ROWS = [[0, 1]];
 
-const rent = (payer, { key }) => [payer, operations.vote(payer, motions.grantMonthly(key, 'rent', 0, 1, 0))];
+const rent = (payer, { key }, firstMonth = 0) => [payer, operations.vote(payer, motions.grantMonthly(key, 'rent', 0, 1, firstMonth))];
 const collection = (payer) => [payer, operations.collect(payer, 'rent', 0, 1)];
 const officers = (payer, keys) => [payer, operations.vote(payer, motions.appoint(OFFICERS.map((account) => ({ account, keys })), 2, 0))];
+
+/** The rent begins with the latest month that it is anywhere, so that only one can be paid. */
+function payRent(record, payments) {
+  const month = record.latestMonth;
+  record.act((payer, keys) => [rent(payer, keys, month), ...payments([payer, operations.transfer(0, 1, 'Rent')], [payer, operations.collectMonth(payer, 'rent', 0, 1, month)])]);
+}
 
 const plants = {
   'P1 a receipt is kept': {
@@ -157,7 +168,16 @@ const plants = {
   },
   'P3 each row of a run is paid once': {
     'a row is paid twice': (record) => record.overrule('payBatch', ALREADY_PAID),
+    'a run is paid again under another spelling': (record) => record.act((payer) => ['May 1', 'may1'].map((name) => [payer, batchesOf(name, ROWS)[0]])),
     'a row is left out': (record) => record.change(record.any('runPaid'), { rows: [...record.any('runPaid').rows, [0, 1]] }),
+  },
+  'P3 what has a name is done once': {
+    'a request is paid twice': (record) => record.act((payer) => ['Bill 1', 'bill1'].map((reference, made) => [payer, operations.payRequest(0, 1, reference, made)])),
+    'rent is paid by hand and collected': (record) => payRent(record, (byHand, collected) => [byHand, collected]),
+    'rent is collected and paid by hand': (record) => payRent(record, (byHand, collected) => [collected, byHand]),
+    'rent is set up again and taken twice': (record) =>
+      record.act((payer, keys) => [rent(payer, keys), collection(payer), [payer, operations.vote(payer, motions.cancel('rent'))], rent(payer, keys), collection(payer)]),
+    'a key opens two accounts': (record) => record.act((payer, keys) => [0, 1].map(() => [payer, operations.enrol(keys)])),
   },
   'P3 only what its owner signed': {
     'a bad signature is applied': (record) => record.rewritePayment({ encoded: Buffer.from(record.payment.encoded).fill(7, record.payment.encoded.length - 8) }),
@@ -173,6 +193,8 @@ const plants = {
     'a stranger votes on an account': (record) => record.act((payer) => [[OFFICERS[0], operations.vote(payer, motions.halt())]]),
     'rent is taken that nobody granted': (record) => record.act((payer) => [collection(payer)]),
     'rent is taken twice in a month': (record) => record.act((payer, keys) => [rent(payer, keys), collection(payer), collection(payer)]),
+    'rent is taken for a month to come': (record) =>
+      record.act((payer, keys) => [rent(payer, keys), [payer, operations.collectMonth(payer, 'rent', 0, 1, record.latestMonth + 1)]]),
     'rent is taken after it was cancelled': (record) =>
       record.act((payer, keys) => [rent(payer, keys), [payer, operations.vote(payer, motions.cancel('rent'))], collection(payer)]),
     "a treasury's key pays by itself": (record) => record.act((payer, keys) => [officers(payer, keys), [payer, operations.transfer(0, 1)]]),

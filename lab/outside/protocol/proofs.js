@@ -93,8 +93,9 @@ const DONE = Buffer.of(0, 0);
 
 export const BATCH_ROWS = 256;
 
-export const payment = (payer, name, row, recipient, amount, reference) =>
-  join(octet(3), varint(payer), text(name), varint(row), varint(recipient), reference ? join(varint(0), varint(amount), text(reference)) : varint(amount));
+export const encodeRow = (recipient, amount, reference) => join(varint(recipient), reference ? join(varint(0), varint(amount), text(reference)) : varint(amount));
+
+export const payment = (payer, name, row, ...fields) => join(octet(3), varint(payer), text(name), varint(row), encodeRow(...fields));
 
 /** What takes the positions after an action's own, encoded. */
 export function paymentsOf({ signer, operation: { kind, name, index, rows } }, verdict) {

@@ -47,11 +47,10 @@ export class Crowd {
     }).flatMap(([move, weight]) => Array(weight).fill(move));
   }
 
-  /** Gives null while the steward's co-op has no seat. */
-  async enrol() {
-    const keys = keyPair();
-    const { created } = await this.#courier.perform(this.#steward, operations.enrol(keys));
-    return created > 0 ? { account: created - 1, keys, nextNumber: 0 } : null;
+  /** Gives null while the steward's co-op has no seat, or if the key has its account. */
+  async enrol(keys = keyPair()) {
+    const { verdict, created } = await this.#courier.perform(this.#steward, operations.enrol(keys));
+    return verdict === 0 ? { account: created - 1, keys, nextNumber: 0 } : null;
   }
 
   act() {

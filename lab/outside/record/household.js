@@ -62,6 +62,7 @@ export class Household {
       vote(motions.grantRun(owner.keys.key, 'wages', rows, 7)), batchesOf('wages', rows)[0], operations.transfer(landlord, 1),
       operations.collectMonth(account, 'Rent', landlord, RENT, monthOf(Date.now())), operations.transfer(landlord, RENT, 'RENT '), operations.transfer(landlord, CREDITS - RENT + 1),
       operations.payRequest(landlord, 2, 'Invoice 7', 0), operations.payRequest(landlord, 2, 'invoice7', 1), batchesOf('Wages', rows)[0],
+      operations.collectMonth(account, 'rent', landlord, RENT, monthOf(Date.now()) + 1), operations.payRequest(landlord, 2, '', 2 ** 32 - 1),
       vote(motions.halt()), vote(motions.withdraw()), vote(motions.withdraw()), vote(motions.revoke(stolen.key)), vote(motions.revoke(owner.keys.key)),
       operations.recover(account, fresh), operations.recover(account, fresh),
     ];
@@ -72,5 +73,7 @@ export class Household {
       for (const [member, keys] of parties) this.#courier.sendOnce(this.#courier.sign(member, agreed || this.#random.pick(deeds), { keys }));
       await Promise.all([sleep(ROUND_MILLIS), this.#courier.read('accounts', account)]);
     }
+    // Its first key, which it may have lost by now, must open no second account.
+    await this.#crowd.enrol(owner.keys);
   }
 }

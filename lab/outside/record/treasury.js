@@ -27,7 +27,7 @@ export class Treasury {
   async payRun() {
     const { payer, bank } = this;
     const name = `wages ${this.#runs++}`;
-    const anyRow = () => [this.#random.pick(this.payees).account, this.#random.between(1, MOST_PER_ROW)];
+    const anyRow = (_, row) => [this.#random.pick(this.payees).account, this.#random.between(1, MOST_PER_ROW), row % 3 === 0 ? `payslip ${row}` : ''];
     const rows = Array.from({ length: this.#random.between(1, MOST_ROWS) }, anyRow);
     const row = this.#random.below(rows.length);
     const id = paymentId(payer.account, name, row, ...rows[row]);

@@ -59,7 +59,7 @@ export const checks = {
     for (const { name, keys, rows } of history.all('intake')) {
       for (const [row, key] of keys.entries()) {
         const accounts = enrolments.filter(({ action }) => action.operation.key === key).map(({ created }) => nameOf(created - 1));
-        if (accounts.length !== 1 || rows[row]?.split(',')[1] !== accounts[0]) yield { name, row, accounts, said: rows[row] };
+        if (accounts.length !== 1 || rows[row]?.split(',')[1].replace(/^#/, '') !== accounts[0]) yield { name, row, accounts, said: rows[row] };
       }
     }
   },

@@ -6,7 +6,7 @@ import { buffer } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
-import { changes } from '../protocol/actions.js';
+import { changes, seedOf } from '../protocol/actions.js';
 import { Random } from '../random.js';
 import { now } from '../record/log.js';
 
@@ -38,14 +38,18 @@ function serveLies(address, trueAddresses, random) {
   }).listen(address.split(':')[1], '127.0.0.1');
 }
 
-export async function beside({ federation, recorder: { crowd, council, log }, spareAddress, seed, isControl }, isOver) {
+export async function loadLibrary(federation) {
   await promisify(execFile)(`${WEB}/node_modules/.bin/esbuild`, ['src/index.ts', '--bundle', '--format=esm', `--outfile=${federation.path('library.mjs')}`], { cwd: WEB });
-  const { Client, Member, SigningKey, queries, toHex } = await import(federation.path('library.mjs'));
+  return import(federation.path('library.mjs'));
+}
+
+export async function beside({ federation, recorder: { crowd, council, log }, spareAddress, seed, isControl }, isOver) {
+  const { Client, Member, SigningKey, queries, toHex } = await loadLibrary(federation);
   const [random, { addresses }] = [new Random(seed, 'library'), federation.access];
   if (!isControl) serveLies(spareAddress(3), addresses, random);
   const [payer, payee] = await Promise.all([crowd.enrol(), crowd.enrol()]);
   await council.decide(() => changes.issue(payer.account, CREDITS));
-  const key = new SigningKey(payer.keys.secret.export({ format: 'der', type: 'pkcs8' }).subarray(-32));
+  const key = new SigningKey(seedOf(payer.keys));
   const trying = { patienceMillis: DUE_MILLIS };
   for (let position = 0n; !isOver(); await sleep(100)) {
     const client = new Client({ network: federation.network, nodes: [...(isControl ? [] : [spareAddress(3)]), ...random.shuffled(addresses)], position });

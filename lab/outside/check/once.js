@@ -1,0 +1,36 @@
+// What has a name is done once: docs/PROTOCOL.md, section 3, and docs/ACCESS.md, "Mandates". This shares no rule with the model.
+import { folded, monthOf, openMonths } from './names.js';
+
+const DONE = 0;
+
+/** Yields each request, month's rent or enrolment in the order that had been done before. */
+export function* repeats(order) {
+  const positions = new Map();
+  const coops = new Map();
+  const mandates = new Map();
+  const rent = (payer, { name, recipient }, month) => `"${folded(name)}" from ${payer} to ${recipient} for month ${month}`;
+
+  /** A transfer on a mandate's terms pays the earliest open month that is unpaid. */
+  function rentByHand(payer, { recipient, amount, reference }, time) {
+    const mandate = mandates.get(`${payer} ${folded(reference)}`);
+    if (mandate?.recipient !== recipient || mandate.amount !== amount) return [];
+    const payable = openMonths(time).filter((month) => month >= mandate.nextMonth).map((month) => rent(payer, mandate, month));
+    return [...payable.filter((deed) => !positions.has(deed)), ...payable].slice(0, 1);
+  }
+
+  for (const { action: { signer, operation }, created, position, block } of order.filter(({ verdict }) => verdict === DONE)) {
+    const { kind, account, motion, recipient, amount, reference } = operation;
+    if (kind === 'appointSteward') coops.set(created - 1, signer);
+    if (motion?.kind === 'grant' && account === signer) mandates.set(`${account} ${folded(motion.mandate.name)}`, motion.mandate);
+    if (motion?.kind === 'cancel') mandates.delete(`${account} ${folded(motion.name)}`);
+
+    const deeds = kind === 'transfer' || kind === 'payRequest' ? rentByHand(signer, operation, block.time) : [];
+    if (kind === 'payRequest') deeds.push(`request "${folded(reference) || ` ${operation.made}`}" from ${signer} to ${recipient} for ${amount}`);
+    if (kind === 'collect') deeds.push(rent(operation.payer, operation, operation.month ?? monthOf(block.time)));
+    if (kind === 'enrol' || kind === 'appointSteward') deeds.push(`account of key ${operation.key} in co-op ${coops.get(signer) ?? signer}`);
+    for (const deed of deeds) {
+      if (positions.has(deed)) yield { deed, positions: [positions.get(deed), position] };
+      positions.set(deed, position);
+    }
+  }
+}
