@@ -21,7 +21,7 @@ fetched again from every node. All go through one mechanism. The flood is sent a
 room for all of it. The ledger asks for any room at all, on purpose, so that small actions cannot keep a large one waiting. The document was mended, and the check now demands
 that no failure follows the one that spends the overdraft: one action more than its first form allowed. The same record was checked again, and not made anew.
 
-The treasury draws from a stream of its own, so a seed's faults are what they were. The runs on the new code are in [PROMISES.md](../docs/PROMISES.md#the-runs).
+The treasury draws from a stream of its own, so a seed's faults are what they were. The runs on the new code are in [600](600-the-runs-from-outside-on-version-1.md).
 
 ## The runs up to b8db2d5
 

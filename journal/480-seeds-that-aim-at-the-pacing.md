@@ -63,7 +63,7 @@ The second implementation of keys and mandates is by the author of the first, so
 
 The planted breaches found a hole in the check itself: the archive's attestations go on after the load, so the last reads lay beyond the final order and were not judged. The last receipt is now taken after them.
 
-The longest run, on the last code, failed ([PROMISES.md](../docs/PROMISES.md#the-runs)). The transfer was in block 6654. Node 5 gave its receipt, and 23 s later said that it had skipped it, though its last snapshot was
+The longest run, on the last code, failed ([600](600-the-runs-from-outside-on-version-1.md)). The transfer was in block 6654. Node 5 gave its receipt, and 23 s later said that it had skipped it, though its last snapshot was
 of block 5664: `Ledger.mayHaveSkipped` cannot tell pruned from skipped. The recorder could have asked by number instead, but the libraries do not, so it stays as it is. Now the node looks the number up itself,
 on the threads that may wait for an archive (`Reads.byNumber`). Asking by number in the libraries was the other way; it would have left every other client with the fault.
 A reviewer saw that a hanging archive would then hold up a line of resubmissions until their connection was dropped, so one that has waited as long as a read may is told to ask another.

@@ -223,6 +223,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [391](391-an-attack-on-the-changes.md) An attack on the changes since `b8db2d5`
 - [394](394-the-check-from-outside-after-the-rewrite.md) The check from outside, after the rewrite
 - [480](480-seeds-that-aim-at-the-pacing.md) Seeds that aim at the pacing, and P8 from outside
+- [600](600-the-runs-from-outside-on-version-1.md) The runs from outside on version 1
+- [601](601-the-runs-from-outside-on-version-2.md) The runs from outside on version 2
+- [602](602-a-second-reading-of-the-changed-tests.md) A second reading of the tests and checks that version 2 changed
 
 ## Bugs
 
