@@ -15,3 +15,4 @@ a snapshot that nobody had. The original build then waited too. `Ledger.open` ha
 The cost: a node whose *log* keeps leading it to a wrong block used to get past that by a snapshot, and now waits for its operator. By reading, that takes a third of the nodes lying, or a bug.
 
 **Tests.** `UnexplainedDataTest`, `RecoveryTest.aNodeThatKeepsDivergingKeepsItsLedger`, and for the frozen rules `Version1DataTest.aNodeThatCannotExplainACertifiedBlockHaltsAndChangesNoFile`.
+The second was seen to fail before the mend, and the planted bug `changed-rule-called-damage` fails the first. On four real nodes the changed price now stops the start with that message and moves nothing, and the original build then resumes.
