@@ -15,7 +15,7 @@ whose guardian had a new phone was locked for good by the other guardian's vote 
 | **They survive, but *keep only* holds other keys' until the owner confirms** | One more step after a recovery |
 
 A thief who can grant a mandate can add a key, and only *keep only* ever dealt with that. So only there does a mandate need a check.
-What is left: a thief who grants a mandate and then gives up the stolen key leaves no key to remove. The owner sees the mandate, marked as set up by a key that has left, and must cancel it.
+That overlooked a thief who gives up the stolen key: see [member-11](member-11-mandates-that-nobody-answers-for.md).
 
 ## Trustees
 

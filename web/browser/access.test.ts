@@ -69,7 +69,14 @@ test("whoever dismisses one of two guardians is told that both go, and when", as
 test("a rent and a run's approval outlive the phone on which they were set up", async ({ town }) => {
   const [tenant, landlord] = [await town.enrol(), await town.enrol()];
   await tenant.rentsFrom(landlord, "Rent", 300n);
-  const tenants = await (await tenant.changesPhones()).phone();
+  await tenant.names([landlord, await town.enrol()], 1n);
+  const tenants = await (await tenant.addsDevice()).phone();
+  await tenants.open("Keys");
+  await tenants.press("Remove");
+  await expect(tenants.dialog).toContainText(/This goes on being paid: 300 credits a month.*Rent/);
+  await tenants.confirm();
+  await tenants.saved();
+  await tenants.open("Account");
   await expect(tenants.mandates).toHaveText([/300 credits a month.*Rent.*device that has since been removed/]);
   await (await landlord.phone()).collect(tenant.number);
   await tenants.page.reload();

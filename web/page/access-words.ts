@@ -14,7 +14,7 @@ import {
   nameOf,
   type Verdict,
 } from "../src/index.ts";
-import { keyWords, motionWords, refusal, when } from "./words.ts";
+import { keyWords, mandateWords, motionWords, refusal, when } from "./words.ts";
 
 export const LOCKED = "The account is locked: it can be paid, and nothing can leave it.";
 
@@ -29,7 +29,7 @@ const goesOnWords = (pending: Access["pending"], access: Access) =>
 
 /** What the member may not expect. */
 export function surprisesOf(forecast: Forecast, motion: Motion | undefined, before: Access): string[] {
-  const { removedTrustees, heldMandates, endedMandates, goesOn } = forecast;
+  const { removedTrustees, heldMandates, inheritedMandates, endedMandates, goesOn } = forecast;
   const dismissed = removedTrustees.map(accountName).join(", ");
   const isOfMandate = motion?.kind === "grant" || motion?.kind === "cancel";
   return [
@@ -37,6 +37,7 @@ export function surprisesOf(forecast: Forecast, motion: Motion | undefined, befo
       removedTrustees.length > 1 &&
       `Too few guardians would be left to decide, so all of them go: ${dismissed}. Nobody could then give you your account back. To keep some, name others instead.`,
     heldMandates.length > 0 && `These are then not paid until the owner confirms them: ${namesOf(heldMandates)}.`,
+    ...inheritedMandates.map((each) => `This goes on being paid: ${mandateWords(each)}. Stop it if it is not yours.`),
     !isOfMandate && endedMandates.length > 0 && `These payments end: ${namesOf(endedMandates)}.`,
     !isOfMandate && goesOnWords(goesOn, before),
   ].filter((words) => typeof words === "string");

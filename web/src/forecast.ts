@@ -37,6 +37,8 @@ export interface Forecast {
   readonly removedTrustees: readonly bigint[];
   /** They will pay nothing until the owner confirms them. */
   readonly heldMandates: readonly Mandate[];
+  /** A member's monthly payments that go on without the keys that granted them. A thief's may be among them. */
+  readonly inheritedMandates: readonly Mandate[];
   readonly endedMandates: readonly Mandate[];
 }
 
@@ -95,16 +97,21 @@ function describe(before: Access, result: Access | Verdict, waiting?: Motion): F
   const finished = waiting ? carrying(next, waiting) : next;
   const leads = waiting && next.pending && isFor(waiting)(next.pending);
   const trusteesOf = ({ board }: Access) => board.trustees.map(({ account }) => account);
+  const removedKeys = before.keys.filter((each) => !hasKey(finished, each));
+  const mayInherit = removedKeys.length > 0 && !finished.board.areOfficers;
   return {
     verdict,
     when: verdict !== "done" ? "refused" : leads ? "after delay" : waiting ? "needs votes" : "at once",
     due: leads ? next.pending?.due : undefined,
     locked: isLocked(next),
     goesOn: leads ? undefined : next.pending,
-    removedKeys: before.keys.filter((each) => !hasKey(finished, each)),
+    removedKeys,
     removedTrustees: trusteesOf(before).filter((each) => !trusteesOf(finished).includes(each)),
     heldMandates: finished.mandates.filter(
       (each) => each.kind === "monthly" && each.held && !before.mandates.includes(each),
+    ),
+    inheritedMandates: finished.mandates.filter(
+      (each) => mayInherit && each.kind === "monthly" && !each.held && !hasKey(finished, each.key),
     ),
     endedMandates: before.mandates.filter((each) => !mandateCalled(finished, nameOf(each))),
   };

@@ -56,11 +56,14 @@ export function vote(electorate: Electorate, signer: Voter, ward: Party, motion:
   const verdict = comesLate(ward.access, motion) ? "unfit change" : check(electorate, signer, ward, motion);
   if (verdict !== "done") return verdict;
   const voter = BigInt(place);
-  const named = trusteeOf(ward.access, { voter })?.key ?? signer.key;
+  const named = trusteeOf(ward.access, { voter })?.key;
+  const isNoted = named
+    ? !equal(named, signer.key)
+    : motion.kind === "revoke" && hasKey(ward.access, motion.key) && !equal(motion.key, signer.key);
   const voted = cast(electorate, ward.access, {
     voter,
     motion,
-    laterKey: equal(named, signer.key) ? undefined : signer.key,
+    laterKey: isNoted ? signer.key : undefined,
   });
   const backed = voted.votes.filter((each) => each.voter === voter && each.motion.kind !== "halt");
   const isOfKeys = backed.some((each) => each.motion.kind === "keepOnly" || each.motion.kind === "revoke");

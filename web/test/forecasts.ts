@@ -23,6 +23,7 @@ export function foreseen(encoded: Uint8Array): string {
     found.removedKeys.map(([first]) => first),
     found.removedTrustees,
     found.heldMandates.map(nameOf),
+    found.inheritedMandates.map(nameOf),
     found.endedMandates.map(nameOf),
   ].join("; ");
 }

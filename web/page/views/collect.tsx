@@ -37,7 +37,10 @@ function obstaclesOf({ account, rents }: Payer): string[] {
   if (rents.length === 0) return [`${accountName(account)} has no monthly payment to you.`];
   return rents
     .filter(({ mandate }) => mandate.held)
-    .map(({ mandate }) => `${accountName(account)} must confirm “${mandate.name}” on their new device.`);
+    .map(
+      ({ mandate }) =>
+        `${accountName(account)} must confirm “${mandate.name}”, since the device that set it up is gone.`,
+    );
 }
 
 function whyNothingIsDue(session: Session, payers: readonly Payer[]): string {
@@ -151,7 +154,7 @@ function Payers({ session }: { session: Session }) {
                 {rents.map((rent) => (
                   <small key={rent.mandate.name} class={rent.isDue ? "bad" : ""}>
                     <bdi>“{rent.mandate.name}”</bdi>, {credits(rent.mandate.amount)}. {rentWords(rent)}
-                    {rent.mandate.held && " They must confirm it on their new device."}
+                    {rent.mandate.held && " They must confirm it, since the device that set it up is gone."}
                   </small>
                 ))}
               </span>

@@ -83,7 +83,8 @@ final class KeyCommands {
 
     @Command(
             name = "rotate",
-            description = "Replace your key by a new one. The old one stops working, and its mandates end.")
+            description =
+                    "Replace your key by a new one. The old one stops working. Other keys and monthly payments stay, even a thief's: against a thief, use 'commons access recover'.")
     void rotate(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
             throws IOException {
         admit(acting, key, Operation.RotateKey::new);

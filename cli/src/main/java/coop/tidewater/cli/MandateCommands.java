@@ -119,7 +119,8 @@ final class MandateCommands {
 
     @Command(
             name = "confirm",
-            description = "Let a monthly payment go on that has been held since your account was recovered.")
+            description =
+                    "Let a monthly payment go on that has been held since the key that set it up left your account.")
     void confirm(@Mixin Voting voting, @Parameters(paramLabel = "NAME") String name) throws IOException {
         voting.vote(session -> {
             if (!(session.access(voting.ward())

@@ -116,6 +116,7 @@ class SharedVectorsTest {
                             found.removedKeys().stream().map(key -> key.bytes()[0]),
                             found.removedTrustees().stream(),
                             found.heldMandates().stream().map(Mandate::name),
+                            found.inheritedMandates().stream().map(Mandate::name),
                             found.endedMandates().stream().map(Mandate::name))
                     .map(part -> part.map(Object::toString).collect(Collectors.joining(",")))
                     .collect(Collectors.joining("; "));

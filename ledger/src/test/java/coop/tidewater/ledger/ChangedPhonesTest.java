@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static coop.tidewater.ledger.AccessTest.trustees;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -65,6 +66,65 @@ class ChangedPhonesTest {
         does(OWNER, NEW, grantOfRent(NEW));
 
         assertThat(collect()).contains(Verdict.DONE);
+    }
+
+    @Test
+    void andIfAThiefGivesUpTheStolenKeySoThatNoneIsLeftToRemove() {
+        does(OWNER, OLD, new Operation.AddKey(NewKey.forRotation(NEW, OWNER)));
+        does(OWNER, OLD, grantOfRent(OLD));
+        does(OWNER, OLD, new Operation.RotateKey(NewKey.forRotation(OTHER, OWNER)));
+        does(OWNER, OTHER, vote(new Motion.Revoke(OTHER.publicKey())));
+        assertThat(collect()).contains(Verdict.MANDATE_HELD);
+
+        does(OWNER, NEW, grantOfRent(NEW));
+
+        assertThat(collect()).contains(Verdict.DONE);
+    }
+
+    @Test
+    void orLetsTheDelayRemoveIt() {
+        does(OWNER, OLD, new Operation.AddKey(NewKey.forRotation(NEW, OWNER)));
+        does(OWNER, OLD, grantOfRent(OLD));
+        does(OWNER, OLD, vote(Motion.HALT));
+        does(OWNER, OLD, vote(new Motion.Revoke(OLD.publicKey())));
+        town.pass(DELAY.toMillis());
+
+        assertThat(collect()).contains(Verdict.MANDATE_HELD);
+    }
+
+    @Test
+    void orTheGuardiansRemoveItWithoutTheOwner() {
+        appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY));
+        does(OWNER, OLD, new Operation.AddKey(NewKey.forRotation(NEW, OWNER)));
+        does(OWNER, OLD, grantOfRent(OLD));
+        does(5, vote(new Motion.Revoke(OLD.publicKey())));
+        does(6, vote(new Motion.Revoke(OLD.publicKey())));
+        town.pass(DELAY.toMillis());
+
+        assertThat(collect()).contains(Verdict.MANDATE_HELD);
+    }
+
+    @Test
+    void aKeyThatIsGivenUpHoldsNoRentOfOneThatStays() {
+        does(OWNER, OLD, new Operation.AddKey(NewKey.forRotation(NEW, OWNER)));
+        does(OWNER, NEW, grantOfRent(NEW));
+        does(OWNER, OLD, vote(new Motion.Revoke(OLD.publicKey())));
+
+        assertThat(collect()).contains(Verdict.DONE);
+    }
+
+    /** Version 1 ended the rent by the clock, and left the record as it was until the account acted. */
+    @Test
+    void aRentThatEndedWithItsKeyUnderVersion1PaysNoMore() {
+        var stored = new Access(
+                List.of(OLD.publicKey(), NEW.publicKey()),
+                Board.NONE,
+                List.of(new Access.Vote(1, new Motion.Revoke(OLD.publicKey()), Optional.empty())),
+                Optional.of(new Access.Pending(0, DELAY.toMillis())),
+                Optional.empty(),
+                List.of(new Mandate.Monthly(OLD.publicKey(), "Rent", LANDLORD, 30, 0)));
+
+        assertThat(stored.at(DELAY.toMillis()).mandates()).singleElement().matches(Mandate::held);
     }
 
     @Test

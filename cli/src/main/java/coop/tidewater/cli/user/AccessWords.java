@@ -74,13 +74,15 @@ public final class AccessWords {
                 .forEach(account -> lines.add("then " + AccountName.of(account) + " is no longer " + office));
         forecast.heldMandates()
                 .forEach(mandate -> lines.add("then " + nameOf(mandate) + " is held until its owner confirms it"));
+        forecast.inheritedMandates()
+                .forEach(mandate -> lines.add("then it may STILL " + of(mandate) + ": cancel that if it is not yours"));
         forecast.endedMandates().forEach(mandate -> lines.add("then " + nameOf(mandate) + " ends"));
         return lines;
     }
 
     private static String standingOf(Mandate mandate, Access access) {
         if (mandate.held()) {
-            return "HELD since a recovery, until 'commons mandate confirm': " + of(mandate);
+            return "HELD since its key left, until 'commons mandate confirm': " + of(mandate);
         }
         boolean hasLeft = !access.board().areOfficers() && !access.keys().contains(mandate.key());
         return "may " + of(mandate) + (hasLeft ? " (set up by a key that has since left)" : "");

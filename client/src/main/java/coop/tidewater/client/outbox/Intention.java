@@ -146,7 +146,9 @@ public record Intention(long account, SigningKey key, Operation operation, Optio
             case Motion.Cancel(String name) -> access.mandate(name).isEmpty();
             default -> {
                 Access after = access.carrying(motion);
-                yield after.keys().equals(access.keys()) && after.board().equals(access.board());
+                yield after.keys().equals(access.keys())
+                        && after.board().equals(access.board())
+                        && after.mandates().equals(access.mandates());
             }
         };
     }

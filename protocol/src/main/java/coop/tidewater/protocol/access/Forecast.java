@@ -108,6 +108,15 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
                 .toList();
     }
 
+    /** A member's monthly payments that go on without the keys that granted them. The owner must see these, since a thief's may be among them. */
+    public List<Mandate.Monthly> inheritedMandates() {
+        return removedKeys().isEmpty() || finished.board().areOfficers()
+                ? List.of()
+                : finished.monthlies()
+                        .filter(mandate -> !mandate.held() && !finished.keys().contains(mandate.key()))
+                        .toList();
+    }
+
     public List<Mandate> endedMandates() {
         return before.mandates().stream()
                 .filter(mandate -> finished.mandate(mandate.name()).isEmpty())

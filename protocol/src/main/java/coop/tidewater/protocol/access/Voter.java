@@ -54,8 +54,9 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         }
         int place = voter.getAsInt();
         Optional<PublicKey> laterKey = Optional.of(key)
-                .filter(_ ->
-                        access.isTrustee(place) && !access.trustee(place).key().equals(key));
+                .filter(_ -> access.isTrustee(place)
+                        ? !access.trustee(place).key().equals(key)
+                        : access.isRemovalByOwner(place, motion));
         Access voted = electorate.cast(access, new Access.Vote(place, motion, laterKey));
         return backsTooMany(voted.motionsOf(place))
                 ? new Result(Verdict.UNFIT_CHANGE, access)

@@ -65,7 +65,7 @@ public enum Verdict {
     TOO_MANY_PROPOSALS(60, "the operator has 16 proposals open; withdrawing its approval of one makes room"),
     ALREADY_ENROLLED(61, "that key has opened an account already"),
     PAYER_SHORT(62, "the payer has too few credits"),
-    MANDATE_HELD(63, "the payer's account was recovered, and the payer has not yet confirmed that mandate"),
+    MANDATE_HELD(63, "the key that granted that mandate has left, and the payer has not yet confirmed it"),
     REQUEST_TOO_OLD(64, "the account no longer remembers whether it has paid so old a request; see its statement");
 
     private static final Map<Integer, Verdict> BY_CODE =
