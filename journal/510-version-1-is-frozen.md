@@ -19,6 +19,7 @@ member that the module's API does not reach. That leaves 13,200 lines in 155 fil
 
 - **The store says whose it is.** The folder's `version` file cannot: version 1 writes 2 there as it halts, and operators copy `ledger/` between nodes. A marker file in `ledger/` would go stale if the old release ran again. So the mark is an empty column family,
   `FORMAT_2`. RocksDB lets version 1 open no store that has it, the live store refuses one without it, and the manifest alone answers the question. The frozen ledger drops the mark before it saves a block, and sets it after its checkpoint.
+  One trap: RocksDB's Java listing gives an empty list for a manifest that it cannot read, and no error. That now fails with the real cause.
 - **The commit is one rename.** The blocks run on a copy that shares the table files. It is synced and renamed to `ledger-next`, and whoever opens the folder after that finishes the swap. The old ledger is not kept, since nothing would shred its erased texts.
 - **The restart that raises the version has no new encoding.** Its body is version 1's, its nonce is in `eventsHash`, and its header's `nextRoster` tells a replay which version follows.
 - **A staged snapshot is dropped.** Finishing it would have kept all of the snapshots' code, for pieces that peers serve anyway.

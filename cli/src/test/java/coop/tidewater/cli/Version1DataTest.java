@@ -55,11 +55,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** What version 1 stored, opened by this release with no network running. */
 @Tag("long")
@@ -296,6 +298,10 @@ class Version1DataTest {
                 real.nextRoster());
         var value = new Encoder();
         certify.apply(other).encode(value);
+        put(old, "BLOCK_HEADERS", real.height(), value.toBytes());
+    }
+
+    private static void put(Version1Folder old, String table, long key, byte[] value) throws RocksDBException {
         Path ledger = old.node(0).data().resolve("ledger");
         List<String> names = RocksStore.familiesIn(ledger);
         var handles = new ArrayList<ColumnFamilyHandle>();
@@ -304,9 +310,49 @@ class Version1DataTest {
                 .toList();
         try (var store = RocksDB.open(ledger.toString(), families, handles)) {
             store.put(
-                    handles.get(names.indexOf("BLOCK_HEADERS")),
-                    ByteBuffer.allocate(Long.BYTES).putLong(real.height()).array(),
-                    value.toBytes());
+                    handles.get(names.indexOf(table)),
+                    ByteBuffer.allocate(Long.BYTES).putLong(key).array(),
+                    value);
+        }
+    }
+
+    /** As when a snapshot was being written over it. */
+    @Test
+    void aLedgerWithoutAWholeStateIsCarriedOverWithItsBlocks() throws Exception {
+        Version1Folder old = unpack(Moment.KILLED);
+        put(old, "ACCOUNTS", 5000, new byte[] {1, 2, 3});
+
+        try (DataFolder data = old.data(0);
+                Ledger ledger = carriedOver(old, 0, data)) {
+            assertThat(ledger.hasState()).isFalse();
+            assertThat(ledger.blocks(1, Long.MAX_VALUE)).isNotEmpty().hasSize((int)
+                    ledger.certified().header().height());
+        }
+    }
+
+    /** The manifest says which version a store is of. */
+    @ParameterizedTest
+    @CsvSource({"false, leveldb", "false, CHECKPOINT", "true, leveldb", "true, CHECKPOINT", "true, FORMAT_2"})
+    void aDamagedManifestIsStillDamage(boolean isCarriedOver, String word) throws IOException {
+        Version1Folder old = unpack(Moment.KILLED);
+        try (DataFolder data = old.data(0)) {
+            if (isCarriedOver) {
+                carriedOver(old, 0, data).close();
+            }
+            Path manifest = data.ledger()
+                    .resolve(Files.readString(data.ledger().resolve("CURRENT")).strip());
+            byte[] bytes = Files.readAllBytes(manifest);
+            bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf(word)] ^= 1;
+            Files.write(manifest, bytes);
+
+            assertThatThrownBy(() -> RocksStore.requireSound(data.ledger()))
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            e -> assertThat(e.isDamage()).as(e.getMessage()).isTrue());
+            assertThatThrownBy(() -> carriedOver(old, 0, data))
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            e -> assertThat(e.isDamage()).as(e.getMessage()).isTrue());
         }
     }
 
