@@ -66,6 +66,7 @@ export const Change = union({
   setArchive: [20, { account: varint, address: text }],
   requireArchives: [21, { count: varint }],
   releaseHistory: [22, {}],
+  releaseRescuedHistory: [23, { lastRestart: Hash }],
 });
 
 const spaceName = where(

@@ -40,6 +40,7 @@ const change = (r) =>
     20: () => ({ kind: 'setArchive', account: r.varint(), address: r.text() }),
     21: () => ({ kind: 'requireArchives', count: r.varint() }),
     22: () => ({ kind: 'releaseHistory' }),
+    23: () => ({ kind: 'releaseHistory', lastRestart: r.hex() }),
   });
 
 const board = (r) => ({ areOfficers: r.flag(), trustees: r.list(() => ({ account: r.varint(), key: r.hex() })), quorum: r.varint(), delaySeconds: r.varint() });

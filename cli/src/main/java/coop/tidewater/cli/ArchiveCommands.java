@@ -11,6 +11,7 @@ import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.RunningArchive;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
@@ -136,6 +137,11 @@ final class ArchiveCommands implements Task {
             description =
                     "Propose that nodes may drop all history so far. What no archive holds is then lost for good.")
     void release(@Mixin Acting acting) throws IOException {
-        acting.perform(new Operation.Propose(new Change.ReleaseHistory()));
+        acting.perform(session -> {
+            session.governance(); // Any answer tells of the last restart.
+            Committee newest =
+                    session.client().verifier().lineage().orElseThrow().newest();
+            return new Operation.Propose(Change.ReleaseHistory.in(newest));
+        });
     }
 }

@@ -16,7 +16,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Post;
@@ -55,7 +55,7 @@ final class RandomHistory {
         for (int height = 1; height <= blocks; height++) {
             town.pass(random.nextInt(100));
             var rules = new LedgerRules(
-                    naive, town.genesis.discipline(), EpochId.first(town.genesis.hash()), height, town.nowMillis());
+                    naive, town.genesis.discipline(), Committee.of(town.genesis), height, town.nowMillis());
             var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
             for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
                 Action action =

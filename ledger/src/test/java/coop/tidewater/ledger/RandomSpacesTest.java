@@ -9,7 +9,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Role;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,8 +48,8 @@ class RandomSpacesTest {
             var random = new Random(seed);
             var town = new Town();
             var state = new NaiveState(town.open());
-            var rules = new LedgerRules(
-                    state, town.genesis.discipline(), EpochId.first(town.genesis.hash()), 1, town.nowMillis());
+            var rules =
+                    new LedgerRules(state, town.genesis.discipline(), Committee.of(town.genesis), 1, town.nowMillis());
             long foundedBytes = heldBytes(state);
             rules.apply(town.action(4, new Operation.CreateSpace("board", false)));
             PEOPLE.forEach(person -> model.put(person, person == 4 ? Standing.ADMIN : Standing.OUTSIDE));

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
+import coop.tidewater.protocol.state.Change;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,33 @@ class TwoBranchesTest {
                 .isInstanceOfSatisfying(
                         DivergenceException.class,
                         found -> assertThat(found.isOnDisk()).isTrue());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void votesToReleaseThatWereGivenUpReleaseNothingLater(boolean wereAfterAnotherRescue) {
+        if (wereAfterAnotherRescue) {
+            restart(lost, 1);
+        }
+        Action[] votes = votesToRelease(lost);
+        town.order(lost, votes);
+        assertThat(lost.governance().archives().released().height()).isPositive();
+        restart(kept, 2);
+
+        town.order(kept, votes);
+        assertThat(kept.governance().archives().released().height()).isZero();
+
+        town.order(kept, votesToRelease(kept));
+        assertThat(kept.governance().archives().released().height()).isPositive();
+    }
+
+    private Action[] votesToRelease(Ledger ledger) {
+        var release = Change.ReleaseHistory.in(ledger.committee());
+        var votes = new ArrayList<>(List.of(town.action(Town.operator(0), new Operation.Propose(release))));
+        IntStream.range(1, 7)
+                .forEach(seat -> votes.add(town.action(Town.operator(seat), new Operation.Approve(0, release))));
+        votes.add(town.action(Town.operator(0), new Operation.Enact(0, release)));
+        return votes.toArray(Action[]::new);
     }
 
     private static void restart(Ledger ledger, int nonce) {

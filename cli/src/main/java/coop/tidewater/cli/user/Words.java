@@ -145,7 +145,7 @@ public final class Words {
                         ? "strike off the archive of " + AccountName.of(account)
                         : "list the archive of " + AccountName.of(account) + " at " + address;
             case Change.RequireArchives(int count) -> "let nodes drop what " + count + " of the archives hold";
-            case Change.ReleaseHistory() -> "let nodes drop all blocks and posts so far, EVEN IF NO ARCHIVE HOLDS THEM";
+            case Change.ReleaseHistory _ -> "let nodes drop all blocks and posts so far, EVEN IF NO ARCHIVE HOLDS THEM";
             case Change.Issue issue -> "issue " + credits(issue.amount()) + " to " + AccountName.of(issue.recipient());
             case Change.SetFrozen set -> (set.frozen() ? "freeze " : "unfreeze ") + AccountName.of(set.account());
         };

@@ -3,7 +3,7 @@ package coop.tidewater.ledger.rules;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Unarchived;
-import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Archives.Archive;
 import coop.tidewater.protocol.state.Change;
@@ -17,13 +17,13 @@ import java.util.function.UnaryOperator;
 /** What the archives attest and the operators vote releases old history, and gives co-ops their room on the nodes' disks back. */
 final class ArchiveRules {
     private final Records records;
-    private final EpochId epoch;
+    private final Committee committee;
     private final long height;
     private final long timeMillis;
 
-    ArchiveRules(Records records, EpochId epoch, long height, long timeMillis) {
+    ArchiveRules(Records records, Committee committee, long height, long timeMillis) {
         this.records = records;
-        this.epoch = epoch;
+        this.committee = committee;
         this.height = height;
         this.timeMillis = timeMillis;
     }
@@ -35,7 +35,7 @@ final class ArchiveRules {
             return Verdict.NOT_AN_ARCHIVE;
         }
         // A rescue ends the epoch, so nothing that was signed before it counts after it.
-        if (!attestation.epoch().equals(epoch)) {
+        if (!attestation.epoch().equals(committee.id())) {
             return Verdict.ANOTHER_EPOCH;
         }
         Reach held = attestation.held();
@@ -71,6 +71,10 @@ final class ArchiveRules {
 
     void require(int count) {
         set(archives().requiring(count));
+    }
+
+    Verdict check(Change.ReleaseHistory release) {
+        return release.equals(Change.ReleaseHistory.in(committee)) ? Verdict.DONE : Verdict.ANOTHER_EPOCH;
     }
 
     void releaseAll() {

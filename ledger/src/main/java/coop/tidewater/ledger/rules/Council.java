@@ -134,7 +134,7 @@ final class Council {
             case Change.SetBudget(int coop, Budget budget) -> meter.setBudget(coop, budget);
             case Change.SetArchive archive -> archives.enact(archive);
             case Change.RequireArchives(int count) -> archives.require(count);
-            case Change.ReleaseHistory() -> archives.releaseAll();
+            case Change.ReleaseHistory _ -> archives.releaseAll();
         }
         return Verdict.DONE;
     }
@@ -159,7 +159,8 @@ final class Council {
                 issue.amount() <= Long.MAX_VALUE - governance().supply() ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);
             case Change.SetArchive archive -> archives.check(archive);
-            case Change.RequireArchives _, Change.ReleaseHistory _ -> Verdict.DONE;
+            case Change.RequireArchives _ -> Verdict.DONE;
+            case Change.ReleaseHistory release -> archives.check(release);
             case Change.SetBudget budget -> meter.hasCoop(budget.coop()) ? Verdict.DONE : Verdict.NO_SUCH_SEAT;
         };
     }

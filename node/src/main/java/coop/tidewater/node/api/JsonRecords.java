@@ -221,7 +221,7 @@ final class JsonRecords {
             case Change.SetArchive set ->
                 Json.object().put("account", AccountName.of(set.account())).put("address", set.address());
             case Change.RequireArchives(int count) -> Json.object().put("count", count);
-            case Change.ReleaseHistory() -> Json.object();
+            case Change.ReleaseHistory _ -> Json.object();
             case Change.SetBudget set -> Json.object().put("coop", set.coop()).set("budget", budget(set.budget()));
             case Change.Issue issue ->
                 Json.object().put("issue", issue.amount()).put("to", AccountName.of(issue.recipient()));

@@ -2,11 +2,16 @@ package coop.tidewater.protocol.state;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
 
 /** What the operators can decide together. */
 public sealed interface Change {
@@ -24,6 +29,7 @@ public sealed interface Change {
             case 20 -> new SetArchive(in.varint(), in.text(Archives.Archive.MAX_ADDRESS_BYTES));
             case 21 -> new RequireArchives(in.varint(Archives.MAX_LISTED));
             case 22 -> new ReleaseHistory();
+            case 23 -> new ReleaseHistory(Optional.of(Hash.decode(in)));
             case 30 -> new Upgrade(in.varint(Integer.MAX_VALUE), in.varint());
             default -> throw new MalformedException("there is no change of kind " + kind);
         };
@@ -119,11 +125,27 @@ public sealed interface Change {
         }
     }
 
-    /** Lets nodes drop all the blocks and posts so far, though no archive may hold them. They are then lost for good. */
-    record ReleaseHistory() implements Change {
+    /**
+     * Lets nodes drop all the blocks and posts so far, though no archive may hold them. They are then lost for good.
+     *
+     * @param lastRestart its hash, if there has been one. Or votes that a rescue gave up could be sent again, and drop what came since
+     */
+    record ReleaseHistory(Optional<Hash> lastRestart) implements Change {
+        public ReleaseHistory() {
+            this(Optional.empty());
+        }
+
+        public static ReleaseHistory in(Committee committee) {
+            EpochId branch = committee.branch();
+            return new ReleaseHistory(
+                    branch.number() == 0 || committee.roster().version() == Version.FIRST
+                            ? Optional.empty()
+                            : Optional.of(branch.hash()));
+        }
+
         @Override
         public void encode(Encoder out) {
-            out.octet(22);
+            lastRestart.ifPresentOrElse(restart -> restart.encode(out.octet(23)), () -> out.octet(22));
         }
     }
 }
