@@ -17,7 +17,10 @@ Before, a node in any epoch but the first served after one more block, which a l
 **A client** cannot authenticate a node, so it asks for one block from after the restart with an honest signer. If it holds a restart itself, that block must be later than all it has seen. The hash from the operators remains for a client whose roster has mostly retired.
 
 **A position counts on a branch.** To lower it at any restart would let a liar take every client back to an old rescue for ever. So a bookmark has the last restart's id beside the position, and only later restarts lower it.
-A bare position has no branch, and is never lowered.
+A bare position has no branch, and is never lowered, unless version 1 kept it: every restart into a later version then came after it.
+
+**Votes to release** that were given up could be sent again, and then dropped what had been ordered since. Such a vote now names the last restart. Having a restart skip some proposals' numbers would need no new format,
+but a lying operator can run the numbers up beforehand. Other votes can still be sent again, like any lost action, since they do just what was decided.
 
 **A feed** resumed after its last position, and so would skip what the new branch had put at or below that. It now goes back to just before the restart.
 

@@ -49,10 +49,11 @@ export class Connection {
     readonly nodes: readonly string[],
   ) {
     this.shelf = chosen.within(network);
-    // Version 1 kept bare positions, which no rescue could lower. The first bookmark takes their place.
+    // Version 1 kept bare positions. The first bookmark takes their place.
     const old = this.shelf.get("bookmark") ? [] : ["position", "receipted"];
     const position = BigInt(Math.max(0, ...old.map((name) => Number(this.shelf.get(name) ?? 0))));
-    this.client = new Client({ network, nodes, position });
+    this.client = new Client({ network, nodes });
+    if (position > 0n) this.client.haveSeenInVersion1(position);
   }
 
   /** With all that this browser has learnt of that network. */

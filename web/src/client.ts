@@ -7,7 +7,7 @@ import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { LEAST_PATIENCE_MILLIS } from "./policy.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { type AnyEntry, Payment, type PaymentEntry, type Receipt } from "./receipts.ts";
-import { hidesARescue, joined, positionOf, Seen, toldOf } from "./seen.ts";
+import { hidesARescue, joined, positionOf, Seen, toldOf, withVersion1 } from "./seen.ts";
 import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest, Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
@@ -62,6 +62,11 @@ export class Client {
     const kept = decode(Seen, bookmark);
     for (const { branch, time } of kept.marks) if (this.verifier.contains(branch)) this.verifier.hasRunUntil(time);
     this.#seen = joined(this.#seen, kept, this.verifier);
+  }
+
+  /** In place of `resume`, for a position that a release of version 1 has kept. Any rescue since then takes it back. */
+  haveSeenInVersion1(position: bigint): void {
+    this.#seen = withVersion1(this.#seen, whole(position, "a position"));
   }
 
   /** The block with which the newest rescue that this client knows of ended an epoch. */

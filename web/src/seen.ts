@@ -20,25 +20,37 @@ export type Seen = Decoded<typeof Seen>;
 
 export const toldOf = (promised: bigint): Seen => ({ label: LABEL, promised, marks: [] });
 
+/** Stands for the last branch that began in the first version, which kept a position without one. */
+const IN_VERSION_1 = { number: 0n, hash: new Uint8Array(32) };
+const isOfVersion1 = ({ branch }: Mark) => equal(branch.hash, IN_VERSION_1.hash);
+const isKnown = (mark: Mark, verifier: Verifier) => isOfVersion1(mark) || verifier.contains(mark.branch);
+
+export const withVersion1 = (seen: Seen, position: bigint): Seen => ({
+  ...seen,
+  marks: [...seen.marks, { branch: IN_VERSION_1, position, time: 0n }],
+});
+
 const max = (left: bigint, right: bigint) => (left > right ? left : right);
 
 /** What is left of a mark on the verifier's last branch. One of a branch that it does not know stays as it is. */
 function carried(mark: Mark, verifier: Verifier): Mark {
-  const restart = verifier.contains(mark.branch) && verifier.restartsFrom(mark.branch.number)[0];
-  if (!restart) return mark;
-  const isGivenUp = mark.position >= restart.position;
-  return { ...mark, branch: verifier.branch, position: (isGivenUp ? restart : mark).position };
+  if (!isKnown(mark, verifier) || verifier.knownRosters === 0) return mark;
+  const restart = verifier
+    .restartsFrom(mark.branch.number)
+    .find(({ epoch }) => !isOfVersion1(mark) || verifier.roster(epoch + 1n).version > 1n);
+  const kept = restart && mark.position >= restart.position ? restart : mark;
+  return { ...mark, branch: verifier.branch, position: kept.position };
 }
 
 export const positionOf = ({ promised, marks }: Seen, verifier: Verifier) =>
   marks
-    .filter(({ branch }) => verifier.contains(branch))
+    .filter((mark) => isKnown(mark, verifier))
     .map((mark) => carried(mark, verifier).position)
     .reduce(max, promised);
 
 /** Whether a branch that the verifier lacks was seen as late as that block, whose node then lags or is hiding a rescue. */
 export const hidesARescue = ({ marks }: Seen, { time }: Header, verifier: Verifier) =>
-  marks.some((mark) => mark.time >= time && !verifier.contains(mark.branch) && !verifier.hasLeft(mark.branch));
+  marks.some((mark) => mark.time >= time && !isKnown(mark, verifier) && !verifier.hasLeft(mark.branch));
 
 /** One mark for each branch. Those of other histories go once the verifier's has been seen to outlive them. */
 export function joined(seen: Seen, more: Omit<Seen, "label">, verifier: Verifier): Seen {

@@ -182,3 +182,24 @@ test("a feed goes back to before the restart", async () => {
 
   assert.deepEqual(rescued.feeds.slice(0, 2), [9_999n, 100n]);
 });
+
+test("a restart is not believed once its epoch has another end, though it lies below that", async () => {
+  const [earlier, { last, next }] = [restart(1).last, restart(2)];
+  const verifier = new Verifier(coops.network);
+  await verifier.learnGenesis(coops.genesis);
+  await verifier.learnEpoch({ last: coops.certify({ ...last.header, height: 8n }), next });
+
+  verifier.checkHeader(common);
+  assert.throws(() => verifier.checkHeader(earlier), /rescue/);
+});
+
+test("a position that version 1 kept binds until a rescue takes it back", async () => {
+  const [lagging, rescued] = [
+    await clientOf(await history(undefined, 120n, 1n)),
+    await clientOf(await history(restart(1), 120n, 2n)),
+  ];
+  for (const client of [lagging, rescued]) client.haveSeenInVersion1(500n);
+
+  await refuses(lagging, /behind/);
+  assert.equal(await read(rescued), 120n);
+});

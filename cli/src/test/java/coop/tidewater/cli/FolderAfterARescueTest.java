@@ -2,15 +2,33 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.Roster;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,14 +78,57 @@ class FolderAfterARescueTest {
                     .split(",", -1)[1];
             assertThat(network.succeeds("account " + account)).contains(code.substring(0, 64));
             assertThat(network.succeeds("balance alice")).contains("has 257 credits");
+
+            Hash restart = haveItBelieveThatAllKeysRetired(folder, network);
+            assertThat(network.fails("balance alice --timeout 5")).contains(restart.toString());
+            assertThat(network.succeeds("balance alice --trust-restart " + restart))
+                    .contains("has 257 credits");
+            assertThat(network.succeeds("balance alice")).contains("has 257 credits");
         }
+    }
+
+    /** In another end of the first epoch. Gives the hash of the true one. */
+    private static Hash haveItBelieveThatAllKeysRetired(Path folder, SmallNetwork network) throws IOException {
+        Path bookmark;
+        try (Stream<Path> files = Files.walk(folder.resolve("net/seen"))) {
+            bookmark =
+                    files.filter(file -> file.endsWith("bookmark")).findFirst().orElseThrow();
+        }
+        Genesis genesis = network.config().readGenesis();
+        var next = new Roster(
+                1,
+                genesis.roster().seats().stream()
+                        .map(seat -> NodeKeys.generate().seat(seat.id(), seat.operatorKey(), Address.loopback(1)))
+                        .toList());
+        Hash none = Hash.ZERO;
+        var end = new BlockHeader(1, 0, 0, 0, 0, 0, none, none, none, none, none, Optional.of(next.hash()));
+        List<BlsSignature> shares = nodesOf(network).stream()
+                .map(node -> NodeKeys.read(node.keyFile())
+                        .blockKey()
+                        .sign(Committee.of(genesis).shareMessage(end)))
+                .toList();
+        var certificate = new Certificate(
+                BitSet.valueOf(new byte[] {15}), Bls.aggregate(shares).orElseThrow());
+        List<InetSocketAddress> unused = List.of(network.config().api().resolve());
+        try (var knowing = new LedgerClient(genesis.hash(), unused);
+                var misled = new LedgerClient(genesis.hash(), unused)) {
+            knowing.resume(Files.readAllBytes(bookmark));
+            misled.verifier().learn(genesis);
+            misled.verifier().learn(new EpochChange(new CertifiedHeader(end, certificate), next));
+            Files.write(bookmark, misled.bookmark());
+            return knowing.lastRestart().orElseThrow().hash(genesis.hash());
+        }
+    }
+
+    private static List<NodeFolder> nodesOf(SmallNetwork network) {
+        return IntStream.range(0, 4)
+                .mapToObj(id -> new NodeFolder(network.files.path().resolveSibling("node" + id)))
+                .toList();
     }
 
     private static void rescueFromTheFirstDisk(SmallNetwork network) throws Exception {
         network.close();
-        List<NodeFolder> nodes = IntStream.range(0, 4)
-                .mapToObj(id -> new NodeFolder(network.files.path().resolveSibling("node" + id)))
-                .toList();
+        List<NodeFolder> nodes = nodesOf(network);
         for (NodeFolder lost : nodes.subList(1, 4)) {
             Folders.delete(lost.data());
             Files.delete(lost.lastSigned().file());

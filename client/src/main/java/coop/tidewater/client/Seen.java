@@ -1,6 +1,8 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Decoder;
@@ -18,14 +20,31 @@ import java.util.stream.Stream;
 record Seen(long promised, List<Mark> marks) {
     static final Seen NOTHING = new Seen(0, List.of());
 
+    /** Stands for the last branch that began in the first version, which kept a position without one. */
+    private static final EpochId IN_VERSION_1 = EpochId.first(Hash.ZERO);
+
+    static Seen inVersion1(long position) {
+        return new Seen(0, List.of(new Mark(IN_VERSION_1, position, 0)));
+    }
+
     /** The newest block that was seen on a {@linkplain Lineage#branch() branch}. */
     record Mark(EpochId branch, long position, long timeMillis) {
+        boolean isOf(Lineage lineage) {
+            return branch.equals(IN_VERSION_1) || lineage.contains(branch);
+        }
+
         /** What is left of it on that lineage's last branch. One of another history stays as it is. */
         Mark carriedInto(Lineage lineage) {
-            if (branch.equals(lineage.branch()) || !lineage.contains(branch)) {
+            if (branch.equals(lineage.branch()) || !isOf(lineage)) {
                 return this;
             }
             long kept = lineage.restartsFrom(branch.number()).stream()
+                    .filter(restart -> !branch.equals(IN_VERSION_1)
+                            || lineage.endOf(restart.epoch())
+                                            .orElseThrow()
+                                            .next()
+                                            .version()
+                                    > Version.FIRST)
                     .mapToLong(BlockHeader::position)
                     .reduce(position, Math::min);
             return new Mark(lineage.branch(), kept, timeMillis);
@@ -37,10 +56,9 @@ record Seen(long promised, List<Mark> marks) {
     }
 
     long position(Optional<Lineage> known) {
-        return known.stream()
-                .flatMap(lineage -> marks.stream()
-                        .filter(mark -> lineage.contains(mark.branch))
-                        .map(mark -> mark.carriedInto(lineage)))
+        return known.map(lineage ->
+                        marks.stream().filter(mark -> mark.isOf(lineage)).map(mark -> mark.carriedInto(lineage)))
+                .orElseGet(marks::stream)
                 .mapToLong(Mark::position)
                 .reduce(promised, Math::max);
     }
@@ -53,7 +71,7 @@ record Seen(long promised, List<Mark> marks) {
     Seen with(BlockHeader block, Lineage lineage) {
         var newest = new Mark(lineage.branch(), block.position(), block.timeMillis());
         for (Mark mark : marks) {
-            newest = lineage.contains(mark.branch) ? newest.with(mark.carriedInto(lineage)) : newest;
+            newest = mark.isOf(lineage) ? newest.with(mark.carriedInto(lineage)) : newest;
         }
         return new Seen(newest.position >= promised ? 0 : promised, List.of(newest));
     }

@@ -202,7 +202,7 @@ public record OutboxFolder(Path path, Hash network) {
     /** Version 1 kept a bare position. */
     void resume(LedgerClient client) throws IOException {
         if (!addBookmarkTo(client)) {
-            client.haveSeen(numberIn(seen("position")));
+            client.haveSeenInVersion1(numberIn(seen("position")));
         }
     }
 

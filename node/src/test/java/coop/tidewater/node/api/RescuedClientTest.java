@@ -68,6 +68,19 @@ class RescuedClientTest {
     }
 
     @Test
+    void alsoFromAPositionThatVersion1KeptAndOnlyForARescue() {
+        LedgerClient client = clientOf(rescued);
+        client.haveSeenInVersion1(20);
+        assertThat(client.position()).isEqualTo(20);
+        client.nodes().getFirst().read(PAYEE, 0).join();
+        assertThat(client.position()).isEqualTo(20);
+
+        restart(rescued, 1);
+
+        assertThat(paymentsSeenBy(client)).isOne();
+    }
+
+    @Test
     void alsoFromEpochsThatWereGivenUp() {
         lost.admitAnotherSeat();
         CertifiedHeader ofTheSameNumber = pay(lost, 20);
