@@ -23,4 +23,7 @@ whether a block lay past its epoch's end, and only the gap filler asked whether 
 
 **What went wrong.** The first step read the lineage from the disk while installing a snapshot, before the snapshot's changes of roster were saved, so no snapshot could cross an epoch's end. No quick test of the ledger does that; the long ones and the simulator found it.
 
+Version 1's forgeries were at first judged with today's decoder of actions. A tester saw that a liar could carry an action of a later form before the move, be convicted, and so make every audit fail at that block.
+Audits and the command now use the frozen decoder (`V1Judge`). The library alone still calls such a proof unproved.
+
 **Not mended.** A certificate of version 1 still passes in any epoch of its number and keys.

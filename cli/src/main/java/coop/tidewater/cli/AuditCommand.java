@@ -10,6 +10,7 @@ import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.Replayer;
+import coop.tidewater.migrate.V1Judge;
 import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.Archiver;
@@ -155,7 +156,7 @@ final class AuditCommand implements Task {
         Optional<Replayer> founded =
                 foundingState.flatMap(folder -> foundUnlessDamaged(kept.genesis(), folder, scratch));
         try {
-            return Audit.of(kept, founded.map(Audit.Rules.class::cast));
+            return Audit.of(kept, founded.map(Audit.Rules.class::cast), new V1Judge());
         } finally {
             founded.ifPresent(Replayer::close);
         }

@@ -14,8 +14,12 @@ public record EvidenceFile(RosterChain lineage, Evidence evidence) {
 
     /** Gives the liar's seat, or throws an {@link UnprovedException}. */
     public Seat verify(Hash network) {
+        return verify(network, Evidence::holds);
+    }
+
+    public Seat verify(Hash network, Evidence.Judge judge) {
         Committee committee = lineage.verify(network).newest();
-        UnprovedException.check(evidence.holds(committee), "it does not show a lie that a node signed");
+        UnprovedException.check(judge.upholds(evidence, committee), "it does not show a lie that a node signed");
         return committee.roster().seat(evidence.creator());
     }
 

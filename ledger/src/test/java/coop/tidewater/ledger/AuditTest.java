@@ -14,6 +14,7 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import java.util.ArrayList;
@@ -138,7 +139,7 @@ class AuditTest {
         back.sync();
         assertThat(back.arrears().lacksPosts()).isFalse();
 
-        assertThat(Audit.of(Ledger.openAtCheckpoint(town.genesis, disk), Optional.empty())
+        assertThat(Audit.of(Ledger.openAtCheckpoint(town.genesis, disk), Optional.empty(), Evidence::holds)
                         .blocks())
                 .isOne();
     }
@@ -153,6 +154,6 @@ class AuditTest {
     }
 
     private Audit.Report audit() {
-        return Audit.of(Ledger.openAtCheckpoint(town.genesis, store), Optional.of(town.open()));
+        return Audit.of(Ledger.openAtCheckpoint(town.genesis, store), Optional.of(town.open()), Evidence::holds);
     }
 }

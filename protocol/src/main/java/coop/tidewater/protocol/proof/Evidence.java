@@ -18,6 +18,11 @@ import java.util.Optional;
  * on something that an honest node never signs, as long as it knows what it has signed or that it may have forgotten.
  */
 public sealed interface Evidence permits Evidence.Fork, Evidence.Forgery, Version1Evidence {
+    /** Says whether evidence holds, as {@link #holds} does. One that has the first version's decoders can prove more of that version's. */
+    interface Judge {
+        boolean upholds(Evidence evidence, Committee committee);
+    }
+
     /** A signature on an event, which a block's hash leaves open. */
     record OpenSignature(int creator, Hash event, Signature signature) {
         static final Signature ZEROS = Signature.of(new byte[Signature.BYTES]);

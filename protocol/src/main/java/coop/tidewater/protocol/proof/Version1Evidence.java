@@ -14,6 +14,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Evidence as the first version's blocks and files hold it. Its events name their epoch by number alone. It holds only in an epoch of
@@ -104,25 +105,31 @@ public sealed interface Version1Evidence extends Evidence {
             return event.slot.creator();
         }
 
+        /** It errs for the accused: an action of a later form passes here, though the first version could not read it. */
         @Override
         public boolean holds(Committee committee) {
+            return holds(committee, _ -> {});
+        }
+
+        /** @param oldDecoder of actions, which throws a {@link MalformedException} where the first version did */
+        public boolean holds(Committee committee, Consumer<byte[]> oldDecoder) {
             return isFor(this, committee)
                     && excerpt.isOf(event.payloadHash)
                     && event.by(creator(), committee.network()).holds(committee.roster())
-                    && isForged(committee);
+                    && isForged(committee, oldDecoder);
         }
 
-        private boolean isForged(Committee committee) {
+        private boolean isForged(Committee committee, Consumer<byte[]> oldDecoder) {
             byte[] item = excerpt.item().bytes();
             try {
-                if (excerpt.wasWholePost()) {
-                    return !Action.of(item).isSigned(committee.network());
-                }
-                if (ForkProof.isOne(excerpt.item())) {
+                if (!excerpt.wasWholePost() && ForkProof.isOne(excerpt.item())) {
                     OldFork carried = Decoder.whole(item, OldFork::decode);
                     return carried.epoch == epoch() && !carried.holds(committee);
                 }
-                return CheckedItem.of(excerpt.item(), committee) instanceof CheckedItem.Forged;
+                oldDecoder.accept(item);
+                return excerpt.wasWholePost()
+                        ? !Action.of(item).isSigned(committee.network())
+                        : CheckedItem.of(excerpt.item(), committee) instanceof CheckedItem.Forged;
             } catch (MalformedException malformed) {
                 return true;
             }
