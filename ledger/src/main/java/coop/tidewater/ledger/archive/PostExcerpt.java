@@ -24,8 +24,17 @@ public record PostExcerpt(Post post, byte[] body, List<Hash> path) {
 
     public static PostExcerpt read(ArchiveReader archive, long post) {
         return archive.range("posts/one/" + post, 0, MAX_BYTES)
-                .map(bytes -> Decoder.whole(bytes, PostExcerpt::decode))
+                .flatMap(PostExcerpt::parsed)
                 .orElseGet(() -> cutOut(archive, post));
+    }
+
+    /** A web host may answer a name that it lacks with a page of its own. */
+    private static Optional<PostExcerpt> parsed(byte[] bytes) {
+        try {
+            return Optional.of(Decoder.whole(bytes, PostExcerpt::decode));
+        } catch (MalformedException noExcerpt) {
+            return Optional.empty();
+        }
     }
 
     /** If the name is an excerpt's: a store that holds it, or nothing if the page is missing or damaged. */
