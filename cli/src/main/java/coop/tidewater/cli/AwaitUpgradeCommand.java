@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.state.Change;
+import java.util.concurrent.CompletableFuture;
+import coop.tidewater.client.Reading;
 import coop.tidewater.cli.doctor.NetworkChecks;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
@@ -36,6 +39,9 @@ final class AwaitUpgradeCommand implements Task {
     /** A node that has halted may still be writing the last block. Without that it only has to fetch a snapshot. */
     private static final Duration LAST_WRITE = Duration.ofSeconds(1);
 
+    /** The command that gives the last approval enacts the upgrade at once. */
+    private static final Duration ENACTING = Duration.ofSeconds(10);
+
     @Mixin
     private Home home;
 
@@ -43,6 +49,9 @@ final class AwaitUpgradeCommand implements Task {
     private Path configFile;
 
     private volatile Optional<Governance> governance = Optional.empty();
+
+    /** When the upgrade was last seen to lack approvals. */
+    private volatile long undecidedNanos = System.nanoTime() - ENACTING.toNanos();
 
     @Override
     public void perform() throws InterruptedException {
@@ -70,10 +79,15 @@ final class AwaitUpgradeCommand implements Task {
             return true;
         }
         if (status.filter(this::hasItsPeers).isPresent()) {
-            var _ = client.read(new Query.OfGovernance()).thenAccept(reading -> governance = reading.value());
+            var _ = isJustCarried(client);
             return false;
         }
-        // Peers that halt hang up, so a node that is a little behind never hears of the end.
+        // Peers that halt hang up, so a node that is a little behind never hears of the end. A wrong guess
+        // here spoils nothing, since the new release waits for a proof itself.
+        if (status.isPresent() && isJustCarried(client).completeOnTimeout(false, LAST_WRITE.toMillis(), TimeUnit.MILLISECONDS).join()) {
+            Thread.sleep(LAST_WRITE);
+            return true;
+        }
         try (var probe =
                 new VersionProbe(config, client.verifier().lineage().orElse(Lineage.of(genesis)), governance)) {
             probe.startCalling();
@@ -86,6 +100,22 @@ final class AwaitUpgradeCommand implements Task {
             }
         }
         return false;
+    }
+
+    private CompletableFuture<Boolean> isJustCarried(LedgerClient client) {
+        return client.read(new Query.OfGovernance()).thenApply(this::isJustCarried).exceptionally(_ -> false);
+    }
+
+    private boolean isJustCarried(Reading<Governance> reading) {
+        governance = reading.value();
+        Governance read = reading.value().orElseThrow();
+        boolean isCarried = read.proposals().stream()
+                .anyMatch(proposal -> proposal.change() instanceof Change.Upgrade
+                        && proposal.isCarried(read.roster(), reading.block().timeMillis()));
+        if (!isCarried) {
+            undecidedNanos = System.nanoTime();
+        }
+        return isCarried && System.nanoTime() - undecidedNanos < ENACTING.toNanos();
     }
 
     private boolean hasItsPeers(NodeStatus node) {

@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.lab.disk.Folders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.Version1Folder.Moment;
@@ -58,9 +59,7 @@ class MoveTest {
         Map<Path, Hash> before = dataOf(0);
 
         startProcess(0);
-        while (!Files.readString(old.node(0).outputFile()).contains("start the old release again")) {
-            Thread.sleep(100);
-        }
+        awaitOutput(0, "start the old release again");
         stop();
 
         assertThat(dataOf(0)).isNotEmpty().isEqualTo(before);
@@ -86,12 +85,26 @@ class MoveTest {
                         "net", "roster await-upgrade " + old.node(LAGGARD).configFile()))
                 .contains("Restart the node");
         startProcess(LAGGARD);
-        while (!Files.readString(old.node(LAGGARD).outputFile()).contains("under version 2")) {
-            Thread.sleep(100);
-        }
+        awaitOutput(LAGGARD, "under version 2");
         start(1);
 
         assertGoesOnWithEveryReceipt();
+    }
+
+    /** Its ledger is in an epoch of version 1 that has the number of the first epoch of version 2. */
+    @Test
+    void aLateDiskFromAnEpochThatTheMoveGaveUpComesBackToo() throws Exception {
+        unpack(Moment.RESCUE_ENDORSED);
+        new LocalMove(old.path(), nodes).carryOut();
+        NodeFolder late = Version1Folder.unpack(Moment.RESCUED, folder.resolve("other")).node(LAGGARD);
+        Folders.delete(old.node(LAGGARD).data());
+        Files.move(late.data(), old.node(LAGGARD).data());
+
+        IntStream.range(0, LAGGARD).forEach(this::start);
+        startProcess(LAGGARD);
+        awaitOutput(LAGGARD, "INFO serving");
+
+        assertThat(old.node(LAGGARD).outputFile()).content().contains("commons rescue given-up");
     }
 
     @ParameterizedTest
@@ -105,6 +118,22 @@ class MoveTest {
         move.carryOut();
         assertThat(move.isDue(old.genesis())).isFalse();
         IntStream.range(1, nodes.size()).forEach(this::start);
+
+        assertGoesOnWithEveryReceipt();
+    }
+
+    @Test
+    void alsoIfTheOthersHaveGoneOnWithTheOldReleaseSince() throws Exception {
+        unpack(Moment.KILLED);
+        rescueUpTo("lock", 1);
+        var later = Version1Folder.unpack(Moment.RESCUE_ENDORSED, folder.resolve("other"));
+        for (int id = 1; id < nodes.size(); id++) {
+            Folders.delete(old.node(id).data());
+            Files.move(later.node(id).data(), old.node(id).data());
+        }
+
+        new LocalMove(old.path(), nodes).carryOut();
+        IntStream.range(0, nodes.size()).forEach(this::start);
 
         assertGoesOnWithEveryReceipt();
     }
@@ -154,6 +183,12 @@ class MoveTest {
                 .removeIf(file ->
                         !file.toString().matches("data/(ledger|events|version|restored|founded).*|.*[.]signed"));
         return contents;
+    }
+
+    private void awaitOutput(int id, String words) throws IOException, InterruptedException {
+        while (!Files.readString(old.node(id).outputFile()).contains(words)) {
+            Thread.sleep(100);
+        }
     }
 
     private void start(int id) {

@@ -74,11 +74,7 @@ public final class LocalMove {
 
     /** Whether the nodes can start afterwards. */
     private boolean rescue() throws IOException {
-        var reached = new ArrayList<ToldEpoch>();
-        each(rescue -> reached.add(rescue.offer()));
-        ToldEpoch newest = Collections.max(reached, Comparator.comparingLong(ToldEpoch::number));
-        Hash plan = planFrom(0);
-        each(rescue -> rescue.endorse(plan, newest, Set.of()));
+        Hash plan = agree();
         each(rescue -> rescue.lock(plan));
         each(rescue -> rescue.sign(plan));
         var canStart = new ArrayList<Boolean>();
@@ -86,20 +82,38 @@ public final class LocalMove {
         return canStart.getFirst();
     }
 
-    /** By the first that can. They lock in the same order, so if any has locked, it is one of those. */
-    private Hash planFrom(int index) throws IOException {
-        try (Rescue rescue = open(nodes.get(index))) {
-            return rescue.plan(Set.of());
-        } catch (SetupException e) {
-            if (index + 1 == nodes.size()) {
-                throw e;
+    /** Each node in turn may plan. They lock in that order too, so a locked one plans first, and otherwise endorses last. */
+    private Hash agree() throws IOException {
+        var turn = new ArrayList<>(nodes);
+        for (int left = nodes.size() - 1; ; left--) {
+            var reached = new ArrayList<ToldEpoch>();
+            each(rescue -> reached.add(rescue.offer()));
+            ToldEpoch newest = Collections.max(reached, Comparator.comparingLong(ToldEpoch::number));
+            try {
+                Hash plan = planBy(turn.getFirst());
+                each(turn, rescue -> rescue.endorse(plan, newest, Set.of()));
+                return plan;
+            } catch (SetupException e) {
+                if (left == 0) {
+                    throw e;
+                }
+                turn.addLast(turn.removeFirst());
             }
-            return planFrom(index + 1);
+        }
+    }
+
+    private Hash planBy(NodeFolder node) throws IOException {
+        try (Rescue rescue = open(node)) {
+            return rescue.plan(Set.of());
         }
     }
 
     private void each(Step step) throws IOException {
-        for (NodeFolder node : nodes) {
+        each(nodes, step);
+    }
+
+    private void each(List<NodeFolder> turn, Step step) throws IOException {
+        for (NodeFolder node : turn) {
             try (Rescue rescue = open(node)) {
                 step.take(rescue);
             } catch (SetupException | StoreException e) {

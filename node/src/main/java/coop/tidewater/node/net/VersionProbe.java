@@ -1,5 +1,6 @@
 package coop.tidewater.node.net;
 
+import org.jspecify.annotations.Nullable;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Version;
@@ -31,16 +32,65 @@ public final class VersionProbe implements Mesh.Listener, AutoCloseable {
     private final Mesh mesh;
     private final CountDownLatch proof = new CountDownLatch(1);
 
-    // The rest is for the mesh's thread alone.
-    private final Set<Integer> peers = new HashSet<>();
+    private final Lineage known;
 
-    /** As far as they have come, by the peers that owe one. */
-    private final Map<Integer, List<Message.Slice>> answers = new HashMap<>();
+    /** For the mesh's thread alone. */
+    private final Map<Integer, Inquiry> inquiries = new HashMap<>();
 
-    private Lineage proved;
+    /** Each peer proves a history of its own. One that a rescue gave up leads nowhere, be it a liar's or this node's. */
+    private final class Inquiry {
+        private final int peer;
+        private Lineage proved = known;
+        private boolean isFromTheGenesis;
+
+        /** As far as it has come, while one is owed. */
+        private @Nullable List<Message.Slice> answer;
+
+        Inquiry(int peer) {
+            this.peer = peer;
+        }
+
+        void ask() {
+            if (answer == null) {
+                answer = new ArrayList<>();
+                mesh.send(new int[] {peer}, new Message.AskEpochs(proved.id().number()));
+                mesh.flush();
+            }
+        }
+
+        void take(Message.Slice slice) {
+            List<Message.Slice> slices = answer;
+            if (slices != null && slices.size() < MAX_SLICES && slices.add(slice) && slice.isLast()) {
+                answer = null;
+                learn(extendedBy(Message.Slice.join(slices)));
+            }
+        }
+
+        private Lineage extendedBy(byte[] changes) {
+            try {
+                return proved.then(Decoder.whole(changes, Message.AskEpochs::decodeAnswer));
+            } catch (MalformedException | UnprovedException useless) {
+                return proved;
+            }
+        }
+
+        private void learn(Lineage longer) {
+            if (!Version.isRetired(longer.newest().roster().version())) {
+                proof.countDown();
+            } else if (!longer.equals(proved)) {
+                proved = longer;
+                mesh.follow(proved.newest());
+                ask();
+            } else if (!isFromTheGenesis) {
+                isFromTheGenesis = true;
+                proved = known.upTo(0);
+                ask();
+            }
+        }
+    }
 
     public VersionProbe(NodeConfig config, Lineage known, Optional<Governance> governance) {
-        this.proved = known;
+        this.known = known;
         this.mesh = new Mesh(
                 config,
                 NodeKeys.read(config.keyFile()).nodeKey(),
@@ -61,57 +111,27 @@ public final class VersionProbe implements Mesh.Listener, AutoCloseable {
 
     /** Asks every peer again, and waits so long for the proof. */
     public boolean provesTheMoveWithin(Duration patience) throws InterruptedException {
-        mesh.execute(() -> peers.forEach(this::ask));
+        mesh.execute(() -> inquiries.values().forEach(Inquiry::ask));
         return proof.await(patience.toMillis(), TimeUnit.MILLISECONDS);
-    }
-
-    private void ask(int peer) {
-        if (answers.putIfAbsent(peer, new ArrayList<>()) == null) {
-            mesh.send(new int[] {peer}, new Message.AskEpochs(proved.id().number()));
-            mesh.flush();
-        }
     }
 
     @Override
     public void connected(int peer, PublicKey key) {
-        peers.add(peer);
-        ask(peer);
+        inquiries.computeIfAbsent(peer, Inquiry::new).ask();
     }
 
     @Override
     public void disconnected(int peer) {
-        peers.remove(peer);
-        answers.remove(peer);
+        inquiries.remove(peer);
     }
 
     @Override
     public void received(int peer, Message message, Runnable handled) {
-        List<Message.Slice> answer = answers.get(peer);
-        if (message instanceof Message.Slice slice && answer != null && answer.size() < MAX_SLICES) {
-            answer.add(slice);
-            if (slice.isLast()) {
-                answers.remove(peer);
-                learn(peer, Message.Slice.join(answer));
-            }
+        Inquiry inquiry = inquiries.get(peer);
+        if (inquiry != null && message instanceof Message.Slice slice) {
+            inquiry.take(slice);
         }
         handled.run();
-    }
-
-    private void learn(int peer, byte[] answer) {
-        long known = proved.id().number();
-        try {
-            proved = proved.then(Decoder.whole(answer, Message.AskEpochs::decodeAnswer).stream()
-                    .filter(change -> change.next().epoch() > known)
-                    .toList());
-        } catch (MalformedException | UnprovedException useless) {
-            return;
-        }
-        if (!Version.isRetired(proved.newest().roster().version())) {
-            proof.countDown();
-        } else if (proved.id().number() > known) {
-            mesh.follow(proved.newest());
-            ask(peer);
-        }
     }
 
     @Override
