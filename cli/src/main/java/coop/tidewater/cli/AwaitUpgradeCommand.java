@@ -1,14 +1,12 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.state.Change;
-import java.util.concurrent.CompletableFuture;
-import coop.tidewater.client.Reading;
 import coop.tidewater.cli.doctor.NetworkChecks;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.Reading;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.net.VersionProbe;
@@ -17,11 +15,13 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,7 +84,10 @@ final class AwaitUpgradeCommand implements Task {
         }
         // Peers that halt hang up, so a node that is a little behind never hears of the end. A wrong guess
         // here spoils nothing, since the new release waits for a proof itself.
-        if (status.isPresent() && isJustCarried(client).completeOnTimeout(false, LAST_WRITE.toMillis(), TimeUnit.MILLISECONDS).join()) {
+        if (status.isPresent()
+                && isJustCarried(client)
+                        .completeOnTimeout(false, LAST_WRITE.toMillis(), TimeUnit.MILLISECONDS)
+                        .join()) {
             Thread.sleep(LAST_WRITE);
             return true;
         }
@@ -103,7 +106,9 @@ final class AwaitUpgradeCommand implements Task {
     }
 
     private CompletableFuture<Boolean> isJustCarried(LedgerClient client) {
-        return client.read(new Query.OfGovernance()).thenApply(this::isJustCarried).exceptionally(_ -> false);
+        return client.read(new Query.OfGovernance())
+                .thenApply(this::isJustCarried)
+                .exceptionally(_ -> false);
     }
 
     private boolean isJustCarried(Reading<Governance> reading) {

@@ -1,6 +1,5 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.lab.disk.Folders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.Version1Folder.Moment;
@@ -8,6 +7,7 @@ import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.demo.LocalMove;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.crypto.Hash;
@@ -96,7 +96,8 @@ class MoveTest {
     void aLateDiskFromAnEpochThatTheMoveGaveUpComesBackToo() throws Exception {
         unpack(Moment.RESCUE_ENDORSED);
         new LocalMove(old.path(), nodes).carryOut();
-        NodeFolder late = Version1Folder.unpack(Moment.RESCUED, folder.resolve("other")).node(LAGGARD);
+        NodeFolder late =
+                Version1Folder.unpack(Moment.RESCUED, folder.resolve("other")).node(LAGGARD);
         Folders.delete(old.node(LAGGARD).data());
         Files.move(late.data(), old.node(LAGGARD).data());
 

@@ -1,6 +1,5 @@
 package coop.tidewater.node.net;
 
-import org.jspecify.annotations.Nullable;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Version;
@@ -14,13 +13,12 @@ import coop.tidewater.replica.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a node's peers for the changes of roster, until those prove that the network has left the versions which are retired. It reads
