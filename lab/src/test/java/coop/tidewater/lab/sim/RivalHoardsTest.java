@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RivalHoardsTest {
     private static final List<Integer> HONEST = List.of(0, 1, 2);
 
-    private static Script attack() {
-        Script script = new Script(4)
+    private static Script attack(long seed) {
+        Script script = new Script(4, seed)
                 .withStandIns()
                 .during(4, 5, new SimFault.ForGood(new Hoards(List.of(3), HONEST, 15, 1, 1, false)));
         for (int node = 1; node < HONEST.size(); node++) {
@@ -33,15 +33,17 @@ class RivalHoardsTest {
                 .allMatch(mark -> result.counts().of(mark) > 0);
     }
 
-    @Test
-    void theNodesConfirmEachOthersTipsAndGoOn() {
-        goesOn(attack());
+    /** With some seeds, the polls for missing ancestors confirm enough tips by themselves. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void theNodesConfirmEachOthersTipsAndGoOn(long seed) {
+        goesOn(attack(seed));
     }
 
     /** They lose what was not on disk, of their events and of their notes. */
     @ParameterizedTest
     @ValueSource(ints = {11, 14, 17})
     void alsoIfAllLoseTheirPowerMeanwhile(int second) {
-        goesOn(attack().during(second, second + 1, new SimFault.Crash(HONEST, true)));
+        goesOn(attack(1).during(second, second + 1, new SimFault.Crash(HONEST, true)));
     }
 }
