@@ -227,6 +227,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [600](600-the-runs-from-outside-on-version-1.md) The runs from outside on version 1
 - [601](601-the-runs-from-outside-on-version-2.md) The runs from outside on version 2
 - [602](602-a-second-reading-of-the-changed-tests.md) A second reading of the tests and checks that version 2 changed
+- [585](585-ci-side-by-side.md) CI side by side
+- [587](587-a-run-that-says-what-it-knows.md) A run that says what it knows
 
 ## Bugs
 
