@@ -38,4 +38,13 @@ The scenarios had followed the 300 nodes, which made theirs the longest lane, an
 
 **What failed.** A bare `wait` would have passed a run whose lane was killed between two stages. One test started `java` from the path, which Maven's launcher had hidden.
 
-**Seeds that passed by luck.** Events got new hashes, which deals every simulation again. Three checks of one seed each then failed, and each fails on other seeds of `b1de3a53` too. One planted bug went unnoticed, and its test now has six seeds.
+**Seeds that passed by luck.** Events got new hashes, which deals every simulation again. Three checks of one seed each then failed, and each had failed on other seeds before. One planted bug went unnoticed, and its test now has six seeds.
+
+One of the three was replaced instead of mended. `payroll` limits the busiest node to 28 Mbit/s, on seed 1. That figure varies more between seeds than between the two versions, so the same limits now hold for the median of three seeds.
+
+| The busiest node, Mbit/s, simulated | Seeds 1, 2, 3 | Seeds 611 to 616, drawn by a second reader: mean and range |
+|---|---|---|
+| `b1de3a53` | 27.53, **28.25**, 27.92 | 26.49 (25.6 to 27.3) |
+| With the epoch's identity in each event | **28.26**, 27.25, 27.65 | 26.53 (24.6 to 27.6) |
+
+The identity does cost each copy of an event 32 bytes on the wire, which the receiver could supply itself.
