@@ -18,14 +18,16 @@ function bundle(entry: string): string {
 const digest = (source: string) => `sha256-${createHash("sha256").update(source).digest("base64")}`;
 const script = bundle("page/main.tsx");
 const qr = bundle("page/qr.ts");
+const sheetReader = bundle("page/sheet-reader.ts");
 const style = bundle("page/style.css");
 // Only these scripts and this style may run, so even markup that slipped through could do nothing.
-const policy = `default-src 'none'; script-src '${digest(script)}' '${digest(qr)}'; style-src '${digest(style)}'; worker-src 'self'; manifest-src 'self'; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
+const policy = `default-src 'none'; script-src '${digest(script)}' '${digest(qr)}' '${digest(sheetReader)}'; style-src '${digest(style)}'; worker-src 'self'; manifest-src 'self'; img-src data:; connect-src http: https:; base-uri 'none'; form-action 'none'`;
 
 const parts: Record<string, string> = {
   policy,
   style: `<style>${style}</style>`,
   qr: `<script type="text/plain" id="qr-source">${qr}</script>`,
+  sheetReader: `<script type="text/plain" id="sheetReader-source">${sheetReader}</script>`,
   script: `<script>${script}</script>`,
 };
 const page = readFileSync("page/index.html", "utf8").replace(/<!--(\w+)-->/g, (_, name) => parts[name] ?? "");

@@ -1,23 +1,16 @@
 /** Showing a link as a QR code, and reading one. */
 import { useSignal } from "@preact/signals";
 import { formatLink, type Link, parseLink } from "../../src/index.ts";
+import { library } from "../deferred.ts";
 import { Card, Field, FileDrop, Form, useLoaded } from "../parts.tsx";
-import type { qr } from "../qr.ts";
 import { complaint } from "../words.ts";
 
 /** A camera's whole picture takes long to search, and finds no more. */
 const MAX_PICTURE_PIXELS = 1_200;
 
-function library(): typeof qr {
-  const scope = globalThis as { qr?: typeof qr };
-  const text = document.getElementById("qr-source")?.textContent;
-  if (!scope.qr) document.head.append(Object.assign(document.createElement("script"), { text }));
-  return scope.qr as typeof qr;
-}
-
 export function Code({ link, label }: { link: Link; label: string }) {
   const address = formatLink(location.href.split(/[?#]/)[0] as string, link);
-  const svg = useLoaded(async () => library().encodeQR(address, "svg", { ecc: "low", border: 4 }), [address]);
+  const svg = useLoaded(async () => library("qr").encodeQR(address, "svg", { ecc: "low", border: 4 }), [address]);
   const share = () => (navigator.share ? navigator.share({ url: address }) : navigator.clipboard.writeText(address));
   return (
     <div class="shared">
@@ -66,7 +59,7 @@ async function textIn(photo: File): Promise<string> {
   const canvas = new OffscreenCanvas(width, height).getContext("2d") as OffscreenCanvasRenderingContext2D;
   canvas.drawImage(picture, 0, 0, width, height);
   try {
-    return library().decodeQR(canvas.getImageData(0, 0, width, height));
+    return library("qr").decodeQR(canvas.getImageData(0, 0, width, height));
   } catch {
     throw new Error("No code could be read in that picture. Try again from closer, or paste the link.");
   }
