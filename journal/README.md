@@ -458,6 +458,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [order-8](order-8-a-pledge-after-a-restart.md) One liar and one restart of an honest node stopped the network for good
 - [order-9](order-9-a-restart-backs-junk.md) A node that restarted backed junk, and gave the liars their room again
 - [order-10](order-10-a-withheld-bottom.md) A chain whose lowest event came last was admitted beyond its creator's room
+- [move-1](move-1-the-last-blocks-on-one-disk.md) Version 1's last blocks could be lost with one disk
 - [order-11](order-11-a-side-branch-starves-a-node.md) One liar's side branch keeps a node off its peers' tips. Open
 - [order-12](order-12-a-hoard-behind-a-thin-uplink.md) Behind thin uplinks a hoard stopped the rounds for minutes
 - [order-13](order-13-a-forker-finds-no-forwardee.md) A node that had forked could not hand on its members' actions

@@ -8,10 +8,16 @@ import coop.tidewater.cli.demo.LocalMove;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.node.Node;
+import coop.tidewater.node.Tap;
+import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.replica.Replica;
+import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +91,7 @@ class MoveTest {
                         "net", "roster await-upgrade " + old.node(LAGGARD).configFile()))
                 .contains("Restart the node");
         startProcess(LAGGARD);
-        awaitOutput(LAGGARD, "under version 2");
+        awaitOutput(LAGGARD, "fetched the last blocks");
         start(1);
 
         assertGoesOnWithEveryReceipt();
@@ -137,6 +143,78 @@ class MoveTest {
         IntStream.range(0, nodes.size()).forEach(this::start);
 
         assertGoesOnWithEveryReceipt();
+    }
+
+    @Test
+    void theLastBlocksOutliveTheOneDiskThatHeardTheEnd() throws Exception {
+        unpack(Moment.VOTED_UNHEARD);
+        start(0);
+        AutoCloseable holder = running.peek();
+        for (int id = 1; id < nodes.size(); id++) {
+            startProcess(id);
+        }
+        awaitOutput(1, "INFO at block");
+        holder.close();
+
+        assertThat(old.node(1).outputFile()).content().contains("fetched the last blocks");
+        for (int id = 1; id < nodes.size(); id++) {
+            awaitOutput(id, "INFO serving\n");
+        }
+        assertGoesOnWithEveryReceipt();
+    }
+
+    @Test
+    void ifItFailsBeforeItHasGivenThemTheOthersWaitAndARescueMakesThemAgain() throws Exception {
+        unpack(Moment.VOTED_UNHEARD);
+        startWithoutOldBlocks(0);
+        for (int id = 1; id < nodes.size(); id++) {
+            startProcess(id);
+        }
+        for (int id = 1; id < nodes.size(); id++) {
+            awaitOutput(id, "a rescue makes it again");
+        }
+        stop();
+
+        for (int id = 1; id < nodes.size(); id++) {
+            rescue("offer", id, "");
+        }
+        String said = rescue("plan", 1, " --without 0").strip();
+        String plan = " --plan " + said.substring(said.lastIndexOf(' ') + 1);
+        for (String step : List.of("endorse", "lock", "sign", "finish")) {
+            IntStream.range(1, nodes.size())
+                    .forEach(id -> rescue(step, id, plan + (step.equals("endorse") ? " --epoch 0 --without 0" : "")));
+        }
+
+        assertThat(newestBlockOf(1)).isEqualTo(newestBlockOf(0));
+    }
+
+    /** As when they are released, and dropped. */
+    @Test
+    void butANodeDoesNotWaitForThemOnceTheNetworkHasGoneOn() throws Exception {
+        unpack(Moment.VOTED);
+        IntStream.range(0, LAGGARD).forEach(this::startWithoutOldBlocks);
+        startProcess(LAGGARD);
+
+        awaitOutput(LAGGARD, "under version 2");
+        assertThat(old.node(LAGGARD).outputFile()).content().doesNotContain("fetched the last blocks");
+    }
+
+    private void startWithoutOldBlocks(int id) {
+        running.push(Node.start(old.config(id), false, new Tap() {
+            @Override
+            public void receive(Replica replica, int peer, Message message) {
+                if (!(message instanceof Message.AskSkipped)) {
+                    replica.receive(peer, message);
+                }
+            }
+        }));
+    }
+
+    private BlockHeader newestBlockOf(int id) throws IOException {
+        try (DataFolder data = old.data(id);
+                V1Ledger ledger = V1Ledger.open(old.genesis(), data.ledger())) {
+            return ledger.certified().header();
+        }
     }
 
     private void rescueUpTo(String lastStep, int doneBy) {

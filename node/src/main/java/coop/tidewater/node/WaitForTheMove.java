@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
@@ -46,19 +47,51 @@ final class WaitForTheMove {
         try {
             DataFolder.requireOwnedByThisUser(config.dataFolder());
             try (DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id())) {
+                if (isRestored) {
+                    data.declareRestored();
+                }
                 if (Version.isRetired(data.version())) {
-                    if (isRestored) {
-                        data.declareRestored();
-                    }
                     awaitProof(config, genesis, data);
                     data.raiseVersion(Version.oldest());
                 }
+                carryOverWithTheEnding(config, genesis, data);
             }
         } catch (IOException e) {
             throw SetupException.cannot("use the data folder " + config.dataFolder(), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new SetupException("interrupted while waiting for the move to version 2", e);
+        }
+    }
+
+    /** Until this returns the ledger is still version 1's, so a node that is killed meanwhile comes here again. */
+    private static void carryOverWithTheEnding(NodeConfig config, Genesis genesis, DataFolder data) throws IOException {
+        try {
+            data.carryOver(genesis, ledger -> {
+                if (ledger.canApply() && Version.isRetired(ledger.roster().version())) {
+                    fetchEnding(config, genesis, data, ledger);
+                }
+            });
+        } catch (StoreException | UnprovedException e) {
+            // The node finds the same as it starts, and knows what to do about it.
+            LOG.log(WARNING, "its ledger is not carried over yet: " + e.getMessage());
+        }
+    }
+
+    private static void fetchEnding(NodeConfig config, Genesis genesis, DataFolder data, V1Ledger ledger) {
+        Lineage known = Lineage.of(genesis).then(ledger.epochChanges(0, Integer.MAX_VALUE));
+        try (var probe = new VersionProbe(config, known, ledger.governance())) {
+            probe.start();
+            new MissedEnding(
+                            ledger,
+                            V1Log.read(data.version1Events(), genesis.hash()).events(),
+                            probe)
+                    .fetch();
+        } catch (IOException e) {
+            throw SetupException.cannot("read the event log in " + config.dataFolder(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SetupException("interrupted while fetching the last blocks of version 1", e);
         }
     }
 

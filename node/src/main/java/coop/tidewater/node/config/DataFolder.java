@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** A node's data, locked against a second process and tied to one seat of one network. */
@@ -187,10 +188,17 @@ public final class DataFolder implements Closeable {
      * copy, so the folder is as it was unless they lead to the certified root. Cut short at any moment, it is simply done again.
      */
     public void carryOver(Genesis genesis) throws IOException {
+        carryOver(genesis, _ -> {});
+    }
+
+    /** @param goOn may take the copy further under version 1's rules first */
+    public void carryOver(Genesis genesis, Consumer<V1Ledger> goOn) throws IOException {
         if (V1Ledger.isIn(ledger())) {
             Path copy = copyLedgerToScratch();
             try {
-                V1Ledger.open(genesis, copy).close();
+                try (V1Ledger old = V1Ledger.open(genesis, copy)) {
+                    goOn.accept(old);
+                }
                 raiseVersion(Version.oldest());
                 renameDurably(copy, folder.resolve(NEXT_LEDGER));
             } finally {
