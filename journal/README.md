@@ -78,6 +78,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [542](542-nobody-waits-for-a-slow-node.md) Nobody waits for a slow node
 - [543](543-a-slow-nodes-members.md) A slow node's members
 - [544](544-turns-lost-twice.md) A creator lost its turns twice
+- [545](545-what-was-run-after-the-collapse.md) What was run after the collapse was mended
 
 ## The ledger
 
