@@ -45,6 +45,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -55,6 +56,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -564,6 +566,28 @@ class RescuePlansTest {
     /** The other two are no supermajority without it. */
     @Test
     void norFromComingBackWithoutAnyStepOfTheRescue() throws Exception {
+        comeBackWithALogThatDecidesMore();
+
+        assertThat(node(BEST).data().resolve("ledger-damaged")).doesNotExist();
+    }
+
+    /** A loss of power leaves a ledger behind its log in the same way. */
+    @Test
+    @ExpectedToFail(
+            value = "rescue-26: only the ledger's blocks are saved",
+            withExceptions = NoSuchElementException.class)
+    void aLateDiskListsWhatOnlyItsLogDecides() throws Exception {
+        comeBackWithALogThatDecidesMore();
+
+        try (Stream<Path> files = Files.list(node(BEST).data())) {
+            Path record = files.filter(file -> file.getFileName().toString().startsWith("given-up-"))
+                    .findAny()
+                    .orElseThrow();
+            assertThat(terminal.succeeds("net", "rescue given-up " + record)).contains("posts", POST);
+        }
+    }
+
+    private void comeBackWithALogThatDecidesMore() throws Exception {
         lendLedger(node(STALE).data(), BEST);
         endorseAPlanWithoutTheBest();
         Stream.of("lock", "sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
@@ -575,7 +599,6 @@ class RescuePlansTest {
         } finally {
             away.destroyForcibly().waitFor();
         }
-        assertThat(node(BEST).data().resolve("ledger-damaged")).doesNotExist();
     }
 
     /** It holds certified blocks at the restart's height and above, which are no longer the network's. */
