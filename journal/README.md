@@ -230,6 +230,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [602](602-a-second-reading-of-the-changed-tests.md) A second reading of the tests and checks that version 2 changed
 - [585](585-ci-side-by-side.md) CI side by side
 - [587](587-a-run-that-says-what-it-knows.md) A run that says what it knows
+- [603](603-the-gate-opened-before-the-ledger.md) A node said that it answered before its readers had the last blocks
 
 ## Bugs
 

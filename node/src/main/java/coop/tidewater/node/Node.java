@@ -221,7 +221,7 @@ public final class Node implements AutoCloseable {
         config.foundingState().ifPresent(folder -> sweeper.also(new FoundingSweeper(folder, ledger)));
         sweeper.also(new LockSweeper(data, ledger));
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
-        loop.start(replica, mesh::flush);
+        loop.start(replica, () -> ledger.certified().header().height(), mesh::flush);
         stopwatch.report();
     }
 

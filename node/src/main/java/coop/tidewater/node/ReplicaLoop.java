@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The one thread that touches the {@link Replica}. Each source of inputs bounds how many of its own are waiting. */
@@ -43,6 +44,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private volatile Phase phase = Phase.STARTING;
     private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     private volatile long lastBlockNanos = System.nanoTime();
+    private long caughtUpHeight = Long.MAX_VALUE;
     private long progressDueMillis;
     private long lastTakenNanos = System.nanoTime();
 
@@ -102,13 +104,13 @@ final class ReplicaLoop implements Mesh.Listener {
         return inputs.size();
     }
 
-    void start(Replica replica, Runnable afterTick) {
+    void start(Replica replica, LongSupplier readableHeight, Runnable afterTick) {
         threads.start("replica").execute(() -> {
             while (!threads.isStopped()) {
                 replicaClock.step();
                 long dueMillis = replica.tick();
                 afterTick.run();
-                publishProgress(replica);
+                publishProgress(replica, readableHeight);
                 strain.reportIfDue(replica);
                 takeInputs(replica, dueMillis);
             }
@@ -135,7 +137,7 @@ final class ReplicaLoop implements Mesh.Listener {
         }
     }
 
-    private void publishProgress(Replica replica) {
+    private void publishProgress(Replica replica, LongSupplier readableHeight) {
         if (clock.nowMillis() >= progressDueMillis) {
             progressDueMillis = clock.nowMillis() + PROGRESS_MILLIS;
             Progress now = replica.progress();
@@ -145,11 +147,18 @@ final class ReplicaLoop implements Mesh.Listener {
             }
             progress = now;
             admission = replica.admission();
-            // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
-            // One that has lost its seat too will never get them back, and its reads would only grow older.
-            if (now.isCurrent() || now.networkHeight() >= 0 || !now.isSeated()) {
-                phase = now.isBack() ? Phase.SERVING : now.isCurrent() ? Phase.FILLING_IN : Phase.CATCHING_UP;
-            }
+            updatePhase(now, readableHeight.getAsLong());
+        }
+    }
+
+    /** Readers see a block only once the ledger's thread has taken its certificate, which may be well after the replica did. */
+    void updatePhase(Progress now, long readableHeight) {
+        // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
+        // One that has lost its seat too will never get them back, and its reads would only grow older.
+        if (now.isCurrent() || now.networkHeight() >= 0 || !now.isSeated()) {
+            caughtUpHeight = now.isCurrent() ? Math.min(caughtUpHeight, now.certifiedHeight()) : Long.MAX_VALUE;
+            Phase answering = now.isBack() ? Phase.SERVING : Phase.FILLING_IN;
+            phase = readableHeight >= caughtUpHeight ? answering : Phase.CATCHING_UP;
         }
     }
 

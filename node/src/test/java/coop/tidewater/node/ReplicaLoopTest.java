@@ -2,30 +2,66 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Progress;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ReplicaLoopTest {
+    private final AtomicLong millis = new AtomicLong(5);
+    private final Clock racing = new Clock() {
+        @Override
+        public long nowMillis() {
+            return millis.getAndIncrement();
+        }
+
+        @Override
+        public long wallMillis() {
+            return 0;
+        }
+    };
+
+    private final ReplicaLoop loop = new ReplicaLoop(0, new Threads(), racing, Tap.NONE);
+
     /** Seven of 300 nodes once halted in a sort whose keys, budgets that fill with time, changed under it. */
     @Test
     void theReplicasClockStandsStillWithinAStep() {
-        var millis = new AtomicLong(5);
-        Clock racing = new Clock() {
-            @Override
-            public long nowMillis() {
-                return millis.getAndIncrement();
-            }
-
-            @Override
-            public long wallMillis() {
-                return 0;
-            }
-        };
-
-        Clock seen = new ReplicaLoop(0, new Threads(), racing, Tap.NONE).replicaClock();
+        Clock seen = loop.replicaClock();
 
         assertThat(seen.nowMillis()).isEqualTo(5);
         assertThat(seen.nowMillis()).isEqualTo(5);
+    }
+
+    @Test
+    void aNodeAnswersOnlyOnceReadersSeeTheBlockWithWhichItCaughtUp() {
+        loop.updatePhase(currentAt(639), 633);
+        assertThat(loop.phase()).isEqualTo(Phase.CATCHING_UP);
+
+        loop.updatePhase(currentAt(645), 639);
+        assertThat(loop.phase()).isEqualTo(Phase.SERVING);
+    }
+
+    private static Progress currentAt(long height) {
+        return new Progress(
+                0,
+                height,
+                height,
+                height,
+                height,
+                3,
+                4,
+                0,
+                0,
+                0,
+                true,
+                true,
+                true,
+                false,
+                List.of(),
+                List.of(),
+                Optional.empty());
     }
 }

@@ -193,10 +193,12 @@ final class Reads {
     }
 
     Response.Status status() {
+        // The phase first, so that the position beside it is never older.
+        NodeStatus node = host.status();
         BlockHeader newest = ledger.certified().header();
         return new Response.Status(
                 ledger.genesis().hash(),
-                host.status(),
+                node,
                 newest.nextEpoch(),
                 newest.height(),
                 newest.position(),
