@@ -196,6 +196,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [555](555-what-has-a-name-happens-once.md) What has a name happens once: folded names, requests, one account for a key, and named months
 - [556](556-what-outlives-a-phone.md) Mandates and offices belong to accounts
 - [member-11](member-11-mandates-that-nobody-answers-for.md) Mandates that nobody answers for
+- [member-12](member-12-a-rent-paid-by-hand-and-collected.md) A rent that was paid by hand, and collected as well
 - [565](565-one-confirmation.md) One confirmation, which no second tap can reach
 - [566](566-a-first-key-is-a-file.md) A first key is a file too
 - [567](567-the-typescript-outbox.md) The TypeScript outbox, numbers, and a page after a rescue

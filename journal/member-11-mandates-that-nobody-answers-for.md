@@ -20,3 +20,4 @@ Such a vote notes its key in `laterKey`, which version 1 left empty for an accou
 
 - Any key of a trustee casts its vote, where version 1 took only the named one. A thief does gain that from a second phone. The ledger cannot tell it from the trustee's own second phone, which must vote.
 - A key that left its account under version 1 can be enrolled again. Version 1 allowed that for every key, and the new account is empty.
+- A transfer that is held against 16 long names still costs about five times what it did ([555](555-what-has-a-name-happens-once.md)). It gives no wrong answer, and only quotas bound a flood of them.

@@ -38,4 +38,10 @@ test("late on 31 January in Los Angeles the rent is January's, and so is the sta
       .toMatch(/-01-31T23:\d\d:\d\d-08:00,received/);
     await phone.press("Back to the newest");
   }
+
+  await test.step("nor is a payment by hand taken for February's", async () => {
+    await landlord.rentsFrom(tenant, "Garage", 50n, JANUARY + 1n);
+    await phone.submit({ "To account": tenant.number, Credits: "50", Reference: "garage" }, "Review");
+    await expect(phone.page.getByRole("alert")).toContainText(`would count as “Garage” for Feb ${YEAR}`);
+  });
 });

@@ -73,6 +73,18 @@ test("a run is paid once, however its name is capitalised, and officers see whom
   await expect(sender.page.getByText(/The file has [2-9] rows/)).toBeVisible();
 });
 
+test("a treasury's rent is not paid in a run as well", async ({ town }) => {
+  const [treasury, landlord] = [await town.enrol(), await town.enrol()];
+  const officers = [landlord, await town.enrol()];
+  await treasury.names(officers, 0n);
+  const terms = { name: "Hall", recipient: landlord.account, amount: 500n, nextMonth: 0n };
+  const mandate = { kind: "monthly", key: treasury.key.publicKey, ...terms } as const;
+  for (const officer of officers) await officer.votes({ kind: "grant", mandate }, treasury);
+  const phone = await treasury.phone();
+  await phone.submitRun("Bills", `account,credits,reference\n${landlord.number},500,hall\n`, "Send the run");
+  await expect(phone.page.getByRole("alert")).toContainText("Row 1 is a monthly payment");
+});
+
 test("a rent is not set up again under another spelling", async ({ town }) => {
   const [tenant, landlord] = [await town.enrol(), await town.enrol()];
   await tenant.rentsFrom(landlord, "Rent", 300n);

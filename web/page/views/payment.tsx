@@ -6,6 +6,7 @@ import {
   type Line,
   mandateCalled,
   type Operation,
+  openMonths,
   type Paid,
   paidRequest,
 } from "../../src/index.ts";
@@ -45,8 +46,10 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   const lines = await session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES).catch(() => undefined);
   const rents = rentsOf(own.account, own.record, own.time).filter(({ mandate }) => mandate.recipient === payee.account);
   const rent = rents.find(
-    ({ mandate, isDue, isPaid }) =>
-      (isDue || isPaid) && mandate.amount === amount && isSameName(mandate.name, reference),
+    ({ mandate, isPaid }) =>
+      (isPaid || openMonths(own.time).some((month) => mandate.nextMonth <= month)) &&
+      mandate.amount === amount &&
+      isSameName(mandate.name, reference),
   );
   const plan = rent
     ? planRent(session, rent, rents, lines ?? [])
@@ -82,9 +85,12 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
 }
 
 function planRent({ connection }: Session, rent: Rent, all: readonly Rent[], lines: readonly Line[]): Plan {
-  const { name, held } = rent.mandate;
+  const { name, held, nextMonth } = rent.mandate;
   const what = `“${name}” for ${monthWords(rent.month)}`;
-  if (!rent.isDue) throw new RangeError(`${what} is paid already. A further payment needs another reference.`);
+  if (rent.isPaid) throw new RangeError(`${what} is paid already. A further payment needs another reference.`);
+  if (!rent.isDue) {
+    throw new RangeError(`This would count as “${name}” for ${monthWords(nextMonth)}. Give it another reference.`);
+  }
   if (held) throw new RangeError(`Confirm or stop “${name}” first, under Monthly payments.`);
   const line = lookalikeOf(rent, all, lines, "paid");
   return {

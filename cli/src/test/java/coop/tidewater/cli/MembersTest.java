@@ -40,9 +40,14 @@ class MembersTest {
         assertThat(network.fails("link name bob Landlord --as alice")).contains("only a steward");
     }
 
-    private static void collectsTheRentOnce(SmallNetwork network) {
+    private static void collectsTheRentOnce(SmallNetwork network) throws IOException {
         assertThat(network.succeeds("mandate monthly Rent bob 300 --as alice"))
                 .contains("may pay 300 credits a month to 1-95");
+        assertThat(network.fails("pay bob 300 --as alice")).contains("looks like your monthly payment \"Rent\"");
+        Files.writeString(
+                network.folder.resolve("bills.csv"), "account,credits,reference\n2-92,5,Eggs\n1-95,300,RENT\n");
+        assertThat(network.fails("pay @bills.csv --as alice"))
+                .contains("nothing was sent", "line 3: this is a monthly payment");
         assertThat(network.succeeds("mandate collect alice --as bob")).contains("All that was due is paid");
         assertThat(network.fails("mandate collect alice carol --as bob"))
                 .contains("no monthly payment to collect from 2-92");

@@ -15,6 +15,7 @@ import coop.tidewater.protocol.state.RunRecord;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -91,7 +92,8 @@ public final class RunPayer {
     /**
      * The run as the ledger has it, or as it will begin, once it is checked that the rest can be paid.
      *
-     * @throws RunRefusedException if the name is bound to other rows, a recipient does not exist, or the funds or a treasury's mandate would run out
+     * @throws RunRefusedException if the name is bound to other rows, a recipient does not exist, or the funds or a treasury's mandate would run out.
+     *     Or, as <em>mandate exists</em>, if a row of a new run is one of the payer's monthly payments
      */
     public RunRecord check() {
         // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
@@ -103,6 +105,12 @@ public final class RunPayer {
         run = access.flatMap(this::asApproved).orElse(run);
         long approved = access.map(this::approvedCredits).orElse(0L);
         RunRecord record = record();
+        OptionalInt rent = access.isPresent() && record.paidRows() == 0
+                ? RentByHand.rowIn(run, access.get())
+                : OptionalInt.empty();
+        if (rent.isPresent()) {
+            throw new RunRefusedException(Verdict.MANDATE_EXISTS, rent.getAsInt(), record, account.block());
+        }
         List<Operation.Transfer> rows = run.rows();
         int highest = 0;
         for (int row = 0; row < rows.size(); row++) {

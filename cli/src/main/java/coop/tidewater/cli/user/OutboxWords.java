@@ -4,6 +4,7 @@ import coop.tidewater.client.Fate;
 import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.client.outbox.OutboxFolder;
 import coop.tidewater.client.outbox.Sent;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 
@@ -36,6 +37,10 @@ record OutboxWords(OutboxFolder folder) {
                 "nothing was signed, because an earlier command's vote is done:\n  "
                         + Words.of(earlier.action(), earlier.receipt())
                         + "\nBy the newest answer, that mandate needs more votes, or has ended. Repeating the command checks the month again, and votes anew.";
+            case OutboxException.LooksLikeRent(Mandate.Monthly rent) ->
+                "nothing was signed, because this looks like your monthly payment \"" + Words.harmless(rent.name())
+                        + "\", but would not count as this month's. To pay that, if it is due, use 'commons mandate collect'"
+                        + " with your own account. For any other payment, give another --reference";
             case OutboxException.Unanswered(Action action) ->
                 cause + "\nIt may still be done. To finish it, and get its receipt:" + sending(action)
                         + (action.operation().kind().retry() == Retry.SETS

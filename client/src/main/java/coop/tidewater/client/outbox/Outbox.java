@@ -4,6 +4,8 @@ import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Member;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.RentByHand;
 import coop.tidewater.client.Version1Forms;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -16,9 +18,11 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.PaidRequests;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -183,8 +187,24 @@ public final class Outbox {
 
     private Action sign(Intention intent) throws IOException {
         long number = reserveNumbers(intent.account(), intent.key(), 1);
+        Operation asked =
+                intent.operation() instanceof Operation.PayRequest request ? request.transfer() : intent.operation();
+        if (asked instanceof Operation.Transfer transfer) {
+            requireUnmistakable(intent.account(), transfer);
+        }
         return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
                 .sign(Version1Forms.ifNeeded(operationFor(intent), client.verifier()));
+    }
+
+    private void requireUnmistakable(long payer, Operation.Transfer transfer) {
+        Reading<Account> own = client.readNewest(new Query.OfAccount(payer)).join();
+        long timeMillis = own.block().timeMillis();
+        own.value()
+                .flatMap(found -> RentByHand.mistakenFor(
+                        transfer, found.accessAt(timeMillis), timeMillis, ZoneId.systemDefault()))
+                .ifPresent(rent -> {
+                    throw new OutboxException(new OutboxException.LooksLikeRent(rent));
+                });
     }
 
     /** The ledger pays a request once, so one that is meant once more goes as a plain transfer. */

@@ -1,6 +1,7 @@
 package coop.tidewater.client.outbox;
 
 import coop.tidewater.client.Fate;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public final class OutboxException extends RuntimeException {
 
     /** Nothing was signed, since an equal vote was done after the caller looked, and its mandate is not in force. */
     public record VotedMeanwhile(Sent earlier) implements Reason {}
+
+    /** Nothing was signed, since it looks like this month's payment under that mandate, and would not count as that. */
+    public record LooksLikeRent(Mandate.Monthly rent) implements Reason {}
 
     /** No node gave a receipt, and the action may still be done. */
     public record Unanswered(Action action) implements Reason {}
@@ -56,6 +60,7 @@ public final class OutboxException extends RuntimeException {
             case StillOpen _, EarlierUnknown _ -> "an equal action was signed before, and may be done";
             case NothingToRepeat(long position) -> "the folder has no equal action at position " + position;
             case VotedMeanwhile _ -> "an equal vote was done meanwhile";
+            case LooksLikeRent _ -> "it looks like a monthly payment: collect that, or give another reference";
             case Unanswered _ -> "no node gave a receipt, and the action may still be done";
             case NumberUsed _ -> "its number is already used, and nothing shows whether by this action";
             case NeverApplied _ -> "it can no longer take a position";

@@ -47,7 +47,7 @@ final class PaymentRules {
 
     /** A transfer on a mandate's terms is its payment for the month, unless the mandate is yet to begin. */
     private Verdict payByHand(ActingAccount payer, Access access, Mandate.Monthly mandate) {
-        OptionalLong due = Months.openAt(timeMillis).filter(mandate::isDueIn).findFirst();
+        OptionalLong due = mandate.firstDueAt(timeMillis);
         if (due.isPresent()) {
             return payMonth(payer.number(), access, mandate, due.getAsLong());
         }

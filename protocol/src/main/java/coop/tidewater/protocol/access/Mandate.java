@@ -10,6 +10,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Leave to make payments that are fixed beforehand, so that whoever sends them can change no payee and no amount. It belongs to the
@@ -118,6 +119,11 @@ public sealed interface Mandate {
 
         public boolean isDueIn(long month) {
             return nextMonth <= month;
+        }
+
+        /** The month that a transfer on its terms pays. */
+        public OptionalLong firstDueAt(long timeMillis) {
+            return Months.openAt(timeMillis).filter(this::isDueIn).findFirst();
         }
 
         public Monthly paidFor(long month) {
