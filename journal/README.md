@@ -200,6 +200,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [565](565-one-confirmation.md) One confirmation, which no second tap can reach
 - [566](566-a-first-key-is-a-file.md) A first key is a file too
 - [567](567-the-typescript-outbox.md) The TypeScript outbox, numbers, and a page after a rescue
+- [568](568-the-reader-of-sheets-waits.md) The reader of sheets waits until it is needed
 - [470](470-one-vote-for-keys-guardians-and-officers.md) One kind of vote for keys, guardians and officers
 - [471](471-names-and-invitations-stay-off-the-ledger.md) Names and invitations stay off the ledger
 - [472](472-a-list-in-the-space.md) Bans and strangers' invitations are a list in the space
