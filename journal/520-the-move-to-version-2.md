@@ -27,3 +27,17 @@ ending another's process is the service manager's job. Calling all the time woul
 
 A rescue already folds a supermajority's logs, and makes its signers give up the epoch. It needed only a second `Engine`, with the frozen order and rules. A lock of the old release is passed over if every seat endorses, since none has then signed.
 `commons up` keeps its shared folder until all have finished, and begins again if it finds one. That may add a second restart, which costs one position.
+
+## Runs
+
+`lab/move`: seven real nodes and three archives, at about 130 actions a second, each JVM with only its quick compiler. The machine was shared, with a load of 35 to 120 on 32 cores. Each row is one run, from before a node near the end fetched the last blocks.
+
+| Way | Receipts kept | Longest pause | |
+|---|---|---|---|
+| running | 28,517 | 28.7 s | Two disks had the last block, and one offer was taken only after 10 s. |
+| running | 30,837 | 30.02 s, **over the limit** | One disk had it. The others restarted only once that node had, and could prove it. |
+| running | 31,255 | 20.8 s | They now restart when their peers hang up within 10 s of the last approval. A wrong guess spoils nothing. |
+| running, each start killed twice | 41,858 | 23.7 s | |
+| killed, each step and start killed twice | 28,909 | 66 s | |
+
+A start spent 2 to 6 s on the 2,000 blocks since the checkpoint. A rescue runs them again at three of its steps.
