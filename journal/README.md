@@ -121,6 +121,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [500](500-an-epoch-is-named-by-the-block-that-began-it.md) An epoch is named by the block that began it
 - [501](501-which-history-wins.md) Which history wins after a rescue
 - [502](502-an-alarm-and-old-keys.md) A forgery's alarm, and the end of old keys
+- [503](503-a-window-that-opens-too-fast.md) A release window that opens too fast
 - [530](530-how-many-archives-release.md) How many archives release history
 - [531](531-four-wrong-answers-about-history.md) Four wrong answers about history: an erasure that was given up, fast clocks, a space's feed, and an audit
 - [532](532-an-attestation-names-its-epoch.md) An attestation names its epoch
