@@ -1,7 +1,7 @@
 # A second reading of the tests and checks that version 2 changed
 
 Whoever changes a rule also changes its tests, and can weaken them without noticing. So someone who wrote none of version 2 read every line that was removed from
-or altered in a test, a scenario, a mutant, a check or CI since `b1de3a53`. The ledger's tests of access had another reader.
+or altered in a test, a scenario, a mutant, a check or CI from `b1de3a53` to e96b8eec. The ledger's tests of access had another reader.
 
 ## The checker from outside
 
@@ -28,3 +28,8 @@ Each altered mutant plants the same bug. `SharePacerTest` went with its class. T
 | `RescuePlansTest.aNodeWhoseClockWasFastEndorsesNoOtherRestartThatIsDatedEarlier` | That a node which has endorsed by a fast clock can take part in the same restart again. Now the others must do without it, so a liar that stays out holds up a rescue of four until that date | Each restart has a nonce ([521](521-what-a-rescue-names.md)). KNOWN-FAULTS has it, under rescue-13 |
 | `NodeAudit`, in `fleet` only | To wait for as long as a node gains. At a deadline P6 is now left unchecked | That gives the exit code 4, and not 0. Each node's progress now counts by itself, which is stricter |
 | `SheetsTest` | The exact statement of a month without lines | Its month was before the founding, which is now refused |
+
+## The limit of `payroll`
+
+Its busiest node's uplink passed the limit on the one seed that it had, after new event hashes had reshuffled that seed. The same limits now hold for the median of three.
+Six fresh seeds, 611 to 616, show no change in simulation: 26.49 Mbit/s on average (25.6 to 27.3) at `b1de3a53`, and 26.53 (24.6 to 27.6) at c186ede9.
