@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What has a name happens once, however it is spelt and whoever sends it. */
 class PaidOnceTest {
@@ -57,6 +58,17 @@ class PaidOnceTest {
         assertThat(perform(TENANT, request("Invoice 7", 0).transfer()))
                 .as("on purpose")
                 .isEqualTo(Verdict.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "member-12: a run's rows are not held against requests",
+            withExceptions = AssertionError.class)
+    void alsoIfARunsRowHasPaidIt() {
+        Operation.PayRequest invoice = request("Invoice 7", 0);
+        perform(TENANT, new PaymentRun("Suppliers", List.of(invoice.transfer())).batch(0));
+
+        assertThat(perform(TENANT, invoice)).isEqualTo(Verdict.ALREADY_PAID);
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ACCESS.md: "When a trustee changes keys". */
 class TrusteesKeysTest {
@@ -51,6 +52,20 @@ class TrusteesKeysTest {
                 .as("the officers, after one of them alone has voted")
                 .extracting(Board.Trustee::account)
                 .containsExactly(5L, 6L, 7L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "member-11: any key of a trustee casts its vote", withExceptions = AssertionError.class)
+    void aThiefWithAnOfficersSecondPhoneHasNoVote() {
+        appoint(Board.ofOfficers(trustees(5, 6, 7), 2));
+        perform(5, new Operation.AddKey(NewKey.forRotation(STOLEN, 5)));
+        var takeover = new Operation.Vote(WARD, new Motion.Appoint(Board.ofOfficers(trustees(6, 8), 2)));
+
+        perform(5, STOLEN, takeover);
+        perform(6, takeover);
+        town.pass(Duration.ofDays(365).toMillis());
+
+        assertThat(account().accessAt(town.nowMillis()).board().trustees()).isEqualTo(trustees(5, 6, 7));
     }
 
     @Test
