@@ -39,5 +39,6 @@ A rescue already folds a supermajority's logs, and makes its signers give up the
 | running | 31,255 | 20.8 s | They now restart when their peers hang up within 10 s of the last approval. A wrong guess spoils nothing. |
 | running, each start killed twice | 41,858 | 23.7 s | |
 | killed, each step and start killed twice | 28,909 | 66 s | |
+| running, at `c991d825` | 25,632 | 12.7 s | Nodes near the end now fetch its last blocks first. |
 
 A start spent 2 to 6 s on the 2,000 blocks since the checkpoint. A rescue runs them again at three of its steps.

@@ -37,6 +37,22 @@ At `c7f71378`, alone on 32 cores, in turn, with the fixed client. No answer was 
 
 The aim was nothing given up in three runs of three. These nodes receipted 25,000 to 37,000 a second, so `crashes.json` is itself an overload for them. Both returning nodes always got back.
 But in the first two runs the killed node was still behind when the next was paused, so the network had to wait for it. `SharePacer` might have prevented that.
-The older code was not run on that machine, so **whether this is worse than before is not known.** Earlier it had given up nothing in three runs of `overload.json` ([BENCHMARKS.md](../docs/BENCHMARKS.md#overload)).
+The older code was not run on that machine, so **whether `overload.json` goes worse than before is not known.** Earlier it had given up nothing in three runs of `overload.json` ([BENCHMARKS.md](../docs/BENCHMARKS.md#overload)).
 
 One more run had a node killed for 4 s as the burst began, at 0.12 of the rate, with one shared core a node. It gave up nothing. The node voted 22 s after its start, and served after 71, when the backlog had gone.
+
+## `crashes.json` against version 1
+
+    ./commons bench workloads/crashes.json --nodes 4 --node-cores 4 --state-gb 0.2 --time-factor 0.7
+
+Real nodes, alone on 32 cores of a quiet host, three runs each in turn. Neither gave anything up or broke a promise. The runner's retries were late in all six, and far more often with version 1.
+
+| | `b1de3a53` | `fbb58863` |
+|---|---|---|
+| p50, s | 3.7, 3.9, 4.8 | 1.8, 0.47, 0.50 |
+| p99, s | 33.2, 30.4, 35.7 | 24.2, 13.8, 12.6 |
+| The killed node served after, s | 37, 34, 38 | 46, 35, 34 |
+| The paused one | 45, 46, 49 | 46, 33, 35 |
+| The slowed one | 43, 42, 45 | 25, 13, 14 |
+
+So without `SharePacer` members wait less, and the nodes that return get back about as soon.

@@ -34,7 +34,7 @@ The first whole run had a load of 165 and no idle core, and no test failed by it
 | The scenarios | 262 |
 | All, but for the browser's tests, which a failure had cut off | 1,379, for 373 minutes of processor time |
 
-The scenarios had followed the 300 nodes, which made theirs the longest lane, and now follow the release. What is left is processor time: only cheaper tests, or a cheaper simulator, can shorten it much.
+The scenarios had followed the 300 nodes, which made theirs the longest lane, and now follow the release. Alone on the machine and with the browser's tests, the whole then took 20.1 minutes, for 430 of processor time. What is left is processor time: only cheaper tests, or a cheaper simulator, can shorten it much.
 
 **What failed.** A bare `wait` would have passed a run whose lane was killed between two stages. One test started `java` from the path, which Maven's launcher had hidden.
 

@@ -30,8 +30,12 @@ The command is `lab/outside/outside.js run --nodes 4`, followed by the words in 
 | e96b8eec | `--seed 60344 --seconds 10 --rate 60 --trial library,enrol-command --only 'forge,kill all'` | all 27 kept. Faults: 1; epochs: 2; lies proved: 1 |
 | e96b8eec | `--seed 60293 --seconds 5 --rate 80 --trial upgrade` | all 25 kept. Faults: 2; epochs: 2 |
 | e96b8eec | `--seed 60256 --seconds 5 --rate 60 --trial rollback-in-a-stall,distance --control` | all 24 kept. Faults: 1; epochs: 1 |
+| c991d825 | `--seed 61003 --nodes 16 --seconds 100 --rate 40 --only 'fork,forge,withhold,empty disk,old disk,power loss,pause,power loss everywhere,split'` | all 24 kept. Faults: 27; epochs: 23; lies proved: 6 |
+| c991d825 | `--seed 61280 --seconds 5 --rate 60 --trial late-disks,catching-up,posts,refusals --control` | 28 kept. **The row on halts failed,** see below |
+| c991d825 | `--seed 61072 --seconds 10 --rate 60 --trial lost-ledgers,catching-up,posts` | all 25 kept |
+| c991d825 | `--seed 61157 --seconds 90 --rate 60 --trial archives,parts,posts,recall,pay-command,audit --only 'lost ledger,old ledger,empty disk,power loss,split,power loss everywhere'` | all 37 kept |
 
-**A late disk says `halted` for two seconds** before it sets its ledger aside and starts again by itself. The manual did not list that halt, and now does. The new trial excuses it for late disks and that reason only, as `damage` does for damage. Only its author has checked that change.
+**A late disk says `halted` for two seconds** before it sets its ledger aside and starts again by itself. The manual did not list that halt, and now does. The trial as it is committed does not excuse it, and so fails that one row. The mend is to say `starting`, as in [operate-36](operate-36-a-restart-that-said-halted.md).
 
 ## Where the promises stand
 
@@ -40,9 +44,9 @@ By the numbers of [PROMISE-LIST.md](../docs/PROMISE-LIST.md). The runs had 4 to 
 - **Broken, and open:** 65, after a loss of power. The README's [known issues](../README.md#known-issues) break others, in ways that these runs did not try.
 - **Broken, and mended:** 36.
 - **Kept:** 1 to 9, 11 to 15, 17, 18, 20 to 22, 24 to 29, 33 to 35, 37, 40, 45 to 47, 49, 50, 53, 63, 64, 68 and 70.
-- **Kept, as far as one trial each goes:** 30 (a rollback while the network moves, and a declared one in a stall), 32 (four nodes), 39, 41, 42, and 51 (receipts go on; the nodes' logs were not read).
+- **Kept, as far as one trial each goes:** 10, 44, 30 (a rollback while the network moves, and a declared one in a stall), 32 (four nodes), 39, 41, 42, and 51 (receipts go on; the nodes' logs were not read).
 - **Kept in part:** 16 (from one folder), 19 (not the first halt), 23 and 66 (the TypeScript library), 31 (convictions), 38 (lost files), 43 (sound folders), 48 (a voted number), 52 (archives), 56 (the quota for failures),
   69 (as far as the households' quarrels reach), 74 (answers, not speed), and 75 (5.1 s, by a busy recorder's clock).
 - **62:** the README's tour was run word for word at c186ede9, and did what it says. The manual is followed by `.ci/release`.
-- **Not checked from outside:** 10, 44, 54, 55, 57, 58, 67 and 71 to 73. **Nor 59 to 61:** `scale.js` measures time, and the load average was 100 to 220 while there was time for it.
-- **Planned and not run, for lack of time:** `losers`, `last-signers`, `archive-power`, `damage`, `new-disks`, `release`, `hand-over`, `bad-links`, `refusals` and `spent-quotas`.
+- **Not checked from outside:** 54, 55, 57, 58, 67 and 71 to 73. **Nor 59 to 61:** `scale.js` measures time, and the load average was 100 to 220 while there was time for it.
+- **Planned and not run, for lack of time:** `losers`, `last-signers`, `archive-power`, `damage`, `new-disks`, `release`, `hand-over`, `bad-links` and `spent-quotas`.
