@@ -107,7 +107,8 @@ public final class DemoNetwork {
     }
 
     private Genesis foundState(Roster roster, Optional<Address> archive) throws IOException {
-        try (Founding founding = Founding.inFolder(folder.foundingState(), System.currentTimeMillis())) {
+        try (Founding founding =
+                Founding.inFolder(folder.foundingState(), System.currentTimeMillis() + clockOffset.toMillis())) {
             long square = founding.addSpace("Town square", true);
             for (String name : MEMBERS) {
                 Wallet.Key key = wallet.newKey(name);
