@@ -11,9 +11,6 @@ import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.wire.Message;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -37,7 +34,7 @@ final class ReplicaLoop implements Mesh.Listener {
     /** While inputs keep coming they are gathered for this long, since waking for each costs as much as handling it. */
     private static final long GATHER_NANOS = 1_000_000;
 
-    private final BlockingQueue<Consumer<Replica>> inputs = new LinkedBlockingQueue<>();
+    private final ReplicaInputs<Consumer<Replica>> inputs = new ReplicaInputs<>();
     private final Threads threads;
     private final Clock clock;
     private final SteppedClock replicaClock;
@@ -82,8 +79,12 @@ final class ReplicaLoop implements Mesh.Listener {
     }
 
     void post(Consumer<Replica> input) {
+        post(ReplicaInputs.OWN, input);
+    }
+
+    private void post(int source, Consumer<Replica> input) {
         if (!threads.isStopped()) {
-            inputs.add(input);
+            inputs.add(source, input);
             posted.run();
         }
     }
@@ -134,34 +135,37 @@ final class ReplicaLoop implements Mesh.Listener {
     }
 
     private void takeInputs(Replica replica, long dueMillis, long tickTookMillis) {
-        Consumer<Replica> input;
+        if (inputs.isEmpty()) {
+            awaitInput(dueMillis);
+        }
+        lastTakenNanos = System.nanoTime();
+        // A tick that merely crossed into the next millisecond was short.
+        accept(replica, Math.clamp(INPUT_TIMES_TICK * (tickTookMillis - 1), 0, MAX_INPUT_MILLIS));
+    }
+
+    private void awaitInput(long dueMillis) {
         long idleSinceNanos = System.nanoTime();
+        LockSupport.parkNanos(lastTakenNanos + GATHER_NANOS - idleSinceNanos);
         try {
-            if (inputs.isEmpty()) {
-                LockSupport.parkNanos(lastTakenNanos + GATHER_NANOS - System.nanoTime());
-            }
-            input = inputs.poll(Math.max(1, dueMillis - clock.nowMillis()), TimeUnit.MILLISECONDS);
-            lastTakenNanos = System.nanoTime();
-            strain.idled(lastTakenNanos - idleSinceNanos);
+            inputs.await(Math.max(1, dueMillis - clock.nowMillis()));
         } catch (InterruptedException e) {
             throw new IllegalStateException("the replica was interrupted", e);
         }
-        // A tick that merely crossed into the next millisecond was short.
-        accept(replica, input, Math.clamp(INPUT_TIMES_TICK * (tickTookMillis - 1), 0, MAX_INPUT_MILLIS));
+        strain.idled(System.nanoTime() - idleSinceNanos);
     }
 
     /** One pass of the loop, which waits for nothing. Gives the time of the next. */
     long turn(Replica replica, LongSupplier readableHeight) {
-        accept(replica, inputs.poll(), 0);
+        accept(replica, 0);
         replicaClock.step();
         long dueMillis = threads.isStopped() ? 0 : replica.tick();
         publishProgress(replica, readableHeight);
         return inputs.isEmpty() ? dueMillis : 0;
     }
 
-    private void accept(Replica replica, @Nullable Consumer<Replica> first, long owedMillis) {
+    private void accept(Replica replica, long owedMillis) {
         long untilMillis = clock.nowMillis() + owedMillis;
-        Consumer<Replica> input = first;
+        Consumer<Replica> input = inputs.poll();
         for (int taken = 1; input != null && !threads.isStopped(); taken++) {
             replicaClock.step();
             input.accept(replica);
@@ -197,21 +201,24 @@ final class ReplicaLoop implements Mesh.Listener {
 
     @Override
     public void connected(int peer, PublicKey key) {
-        post(replica -> replica.connected(peer, key));
+        post(peer, replica -> replica.connected(peer, key));
     }
 
     @Override
     public void disconnected(int peer) {
-        post(replica -> replica.disconnected(peer));
+        post(peer, replica -> replica.disconnected(peer));
     }
 
     @Override
     public void received(int peer, Message message, Runnable handled) {
-        post(replica -> {
+        long postedMillis = clock.nowMillis();
+        post(peer, replica -> {
             if (message instanceof Message.Share share) {
                 seats.signed(peer, share.height());
             }
-            tap.receive(replica, peer, message);
+            if (!replica.sheds(message, replicaClock.nowMillis() - postedMillis)) {
+                tap.receive(replica, peer, message);
+            }
             handled.run();
         });
     }

@@ -27,7 +27,18 @@ final class Arrivals {
     }
 
     long[] slots() {
-        return Arrays.stream(slots).filter(slot -> slot >= 0).toArray();
+        return taken(slots);
+    }
+
+    /** Those that are not -1. */
+    static long[] taken(long[] byCreator) {
+        var taken = new long[byCreator.length];
+        int count = 0;
+        for (long slot : byCreator) {
+            taken[count] = slot;
+            count += slot >= 0 ? 1 : 0;
+        }
+        return count == taken.length ? taken : Arrays.copyOf(taken, count);
     }
 
     long quietMillis() {

@@ -9,6 +9,7 @@ import coop.tidewater.replica.host.Note;
 import coop.tidewater.replica.wire.EventLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,14 +78,16 @@ final class Backing {
         final @Nullable Entry[] firsts = new Entry[roster.size()];
         final Map<EventRef, Entry> forks = new HashMap<>();
 
-        /** For each creator, those that it has had as parents. */
-        final List<BitSet> named = Stream.generate(() -> new BitSet(roster.size()))
-                .limit(roster.size())
-                .toList();
+        /** For each creator, those that it has had as parents. At first all share one set, so it is replaced and never changed. */
+        final BitSet[] named = new BitSet[roster.size()];
 
         final int[] children = new int[roster.size()];
         final BitSet unconfirmed = new BitSet();
         final BitSet areNew = new BitSet();
+
+        Row() {
+            Arrays.fill(named, new BitSet(0));
+        }
     }
 
     private final Roster roster;
@@ -147,19 +150,19 @@ final class Backing {
     private void countAsAChild(Entry child) {
         if (child.ref.round() > floor) {
             Row row = rowOf(child.ref.round() - 1);
-            var news = (BitSet) child.parents.firstSources().clone();
-            news.and(row.unconfirmed);
-            news.andNot(row.named.get(child.ref.creator()));
-            row.named.get(child.ref.creator()).or(news);
-            news.stream().forEach(creator -> addAChild(row, creator));
+            addAChild(row, (BitSet) child.parents.firstSources().clone(), child);
         }
-        for (EventRef older : child.parents.older()) {
-            Row row = rowOf(older.round());
-            BitSet named = row.named.get(child.ref.creator());
-            if (row.unconfirmed.get(older.creator()) && !named.get(older.creator()) && !row.forks.containsKey(older)) {
-                named.set(older.creator());
-                addAChild(row, older.creator());
+        List<EventRef> older = child.parents.older();
+        for (long round = child.ref.round() - 2, left = older.size(); left > 0; round--) {
+            Row row = rowOf(round);
+            var news = new BitSet(roster.size());
+            for (EventRef parent : older) {
+                if (parent.round() == round) {
+                    left--;
+                    news.set(parent.creator(), row.forks.isEmpty() || !row.forks.containsKey(parent));
+                }
             }
+            addAChild(row, news, child);
         }
         var newParents = new ArrayList<Entry>(0);
         forParentsOf(child, row -> row.areNew, newParents::add);
@@ -167,10 +170,25 @@ final class Backing {
         child.newParents = List.copyOf(newParents);
     }
 
-    private void addAChild(Row row, int creator) {
-        if (++row.children[creator] == supermajority) {
-            setConfirmed(Objects.requireNonNull(row.firsts[creator]));
+    /** @param news the creators of the child's parents in that row. The set is used up */
+    private void addAChild(Row row, BitSet news, Entry child) {
+        news.and(row.unconfirmed);
+        if (news.isEmpty()) {
+            return;
         }
+        BitSet named = row.named[child.ref.creator()];
+        news.andNot(named);
+        long[] words = news.toLongArray();
+        for (int word = 0; word < words.length; word++) {
+            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                int creator = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                if (++row.children[creator] == supermajority) {
+                    setConfirmed(Objects.requireNonNull(row.firsts[creator]));
+                }
+            }
+        }
+        news.or(named);
+        row.named[child.ref.creator()] = news;
     }
 
     /** Gives the held parents, but may pass over the first of a slot unless it is among these. */
@@ -179,7 +197,9 @@ final class Backing {
             Row row = rowOf(child.ref.round() - 1);
             var creators = (BitSet) child.parents.firstSources().clone();
             creators.and(among.apply(row));
-            creators.stream().forEach(creator -> visitor.accept(Objects.requireNonNull(row.firsts[creator])));
+            for (int creator = creators.nextSetBit(0); creator >= 0; creator = creators.nextSetBit(creator + 1)) {
+                visitor.accept(Objects.requireNonNull(row.firsts[creator]));
+            }
             child.parents.forkSources().forEach(fork -> visitor.accept(Objects.requireNonNull(row.forks.get(fork))));
         }
         for (EventRef older : child.parents.older()) {

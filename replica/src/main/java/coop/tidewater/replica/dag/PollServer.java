@@ -97,6 +97,9 @@ public final class PollServer {
     }
 
     public void review() {
+        if (standing.isEmpty()) {
+            return;
+        }
         standing.values().removeIf(question -> clock.nowMillis() - question.askedMillis > STALL_MILLIS);
         if (reviewedVersion != backing.version() || standing.isEmpty()) {
             reviewedVersion = backing.version();

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Who was last sent each event. Liars can make one node the only holder of megabytes that hundreds of peers need. Once its link is full
@@ -23,7 +25,7 @@ final class Recipients {
     private final LinkEstimate link;
     private final Clock clock;
     private final TokenBucket servedBytes = new TokenBucket();
-    private final Map<Copy, List<Integer>> byCopy = new HashMap<>();
+    private final NavigableMap<Long, Map<Copy, List<Integer>>> byRound = new TreeMap<>();
 
     Recipients(LinkEstimate link, Clock clock) {
         this.link = link;
@@ -36,13 +38,15 @@ final class Recipients {
 
     /** None until there are several, since one may be lying. */
     List<Integer> of(EventRef event, boolean isWhole) {
-        List<Integer> recipients = byCopy.getOrDefault(new Copy(event, isWhole), List.of());
+        List<Integer> recipients =
+                byRound.getOrDefault(event.round(), Map.of()).getOrDefault(new Copy(event, isWhole), List.of());
         return recipients.size() < Message.Referral.MAX_PEERS / 2 ? List.of() : List.copyOf(recipients);
     }
 
     void sent(int peer, EventRef event, boolean isWhole, long bytes) {
         servedBytes.spend(leftBytes() > 0 ? bytes : 0);
-        List<Integer> recipients = byCopy.computeIfAbsent(new Copy(event, isWhole), _ -> new ArrayList<>());
+        List<Integer> recipients = byRound.computeIfAbsent(event.round(), _ -> new HashMap<>())
+                .computeIfAbsent(new Copy(event, isWhole), _ -> new ArrayList<>());
         recipients.remove(Integer.valueOf(peer));
         recipients.add(peer);
         if (recipients.size() > Message.Referral.MAX_PEERS) {
@@ -56,6 +60,6 @@ final class Recipients {
     }
 
     void forgetBelow(long floor) {
-        byCopy.keySet().removeIf(copy -> copy.event.round() < floor);
+        byRound.headMap(floor).clear();
     }
 }

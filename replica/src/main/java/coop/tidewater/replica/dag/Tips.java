@@ -6,12 +6,14 @@ import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Offence.Role;
 import coop.tidewater.replica.peers.Reputation;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,10 @@ public final class Tips {
     private final int[] turnsJustLost;
 
     private final @Nullable Event[] newest;
+
+    /** Their slots, or -1. These are read a hundred times as often, and all in a row. */
+    private final long[] slots;
+
     private final BitSet forkers = new BitSet();
 
     /** Those whose tips came while they were suspects. Time does not make such a tip any easier for others to get. */
@@ -61,12 +67,15 @@ public final class Tips {
         this.turnLostMillis = new long[roster.size()];
         this.turnsJustLost = new int[roster.size()];
         this.newest = new Event[roster.size()];
+        this.slots = new long[roster.size()];
+        Arrays.fill(slots, -1);
         this.highestRoundMillis = clock.nowMillis();
     }
 
     void admitted(Event event) {
         if (event.ref().packedSlot() > slotOf(event.creator())) {
             newest[event.creator()] = event;
+            slots[event.creator()] = event.ref().packedSlot();
             heldBack.set(event.creator(), reputation.isSuspect(seatOf(event.creator()), Role.PARENT));
         }
         if (event.round() > highestRound) {
@@ -91,20 +100,15 @@ public final class Tips {
 
     /** The packed slot of the creator's tip, or -1. */
     long slotOf(int creator) {
-        Event tip = newest[creator];
-        return tip == null ? -1 : tip.ref().packedSlot();
+        return slots[creator];
     }
 
     long[] slots() {
-        return IntStream.range(0, newest.length)
-                .mapToLong(this::slotOf)
-                .filter(slot -> slot >= 0)
-                .toArray();
+        return Arrivals.taken(slots);
     }
 
     public boolean hasReached(int creator, long round) {
-        Event tip = newest[creator];
-        return tip != null && tip.round() >= round;
+        return slots[creator] >= 0 && Slot.roundOf(slots[creator]) >= round;
     }
 
     /** How many creators have reached this round, of those that are heeded: the rest do not help it. */

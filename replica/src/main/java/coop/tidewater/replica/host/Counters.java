@@ -31,6 +31,7 @@ public final class Counters {
         TIPS_CONFIRMED,
         CREATORS_FOUND_COSTLY,
         MESSAGES_OVER_LIMIT,
+        MESSAGES_SHED,
         OFFENCES,
         ITEMS_CHECKED,
         ITEMS_CHECKED_LATE,

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,6 +47,7 @@ public final class Peers {
     private Roster counted;
 
     private final int self;
+    private long lastHonestHeight = -1;
 
     public Peers(Roster roster, int self, Reputation reputation, SendQueue sendQueue, RandomGenerator random) {
         this.reputation = reputation;
@@ -183,11 +185,7 @@ public final class Peers {
 
     /** As {@link #reachSupermajority}, but for those that have said that they are no witnesses. They may all be as lost as this node. */
     public boolean mayReachEnoughWitnesses() {
-        return seated.stream()
-                                .filter(peer -> peer.isWitness() || peer.height < 0)
-                                .count()
-                        + 1
-                >= roster.supermajority();
+        return count(seated, peer -> peer.isWitness() || peer.height < 0) + 1 >= roster.supermajority();
     }
 
     /** To be called when the peer has named its epoch, and when this node's lineage has grown. */
@@ -240,14 +238,34 @@ public final class Peers {
 
     /** A height that more peers claim than can be lying, or -1 if too few have spoken. */
     public long honestHeight() {
-        long[] heights =
-                counted().stream().mapToLong(peer -> peer.height).sorted().toArray();
-        return heights.length > tolerated() ? heights[heights.length - 1 - tolerated()] : -1;
+        List<Peer> all = counted();
+        // It is asked hundreds of times for each time that it changes.
+        if (count(all, peer -> peer.height >= lastHonestHeight) <= tolerated()
+                || count(all, peer -> peer.height > lastHonestHeight) > tolerated()) {
+            long[] heights = sorted(all, Peer::height);
+            lastHonestHeight = heights.length > tolerated() ? heights[heights.length - 1 - tolerated()] : -1;
+        }
+        return lastHonestHeight;
+    }
+
+    private static int count(List<Peer> among, Predicate<Peer> counts) {
+        int count = 0;
+        for (int i = 0; i < among.size(); i++) {
+            count += counts.test(among.get(i)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private static long[] sorted(List<Peer> among, ToLongFunction<Peer> figure) {
+        var figures = new long[among.size()];
+        Arrays.setAll(figures, i -> figure.applyAsLong(among.get(i)));
+        Arrays.sort(figures);
+        return figures;
     }
 
     /** Whether more peers than can be lying have left this node's epoch, whose events they then no longer serve. */
     public boolean haveMovedOn() {
-        return counted().stream().filter(peer -> peer.epoch() > roster.epoch()).count() > tolerated();
+        return count(counted(), peer -> peer.epoch() > roster.epoch()) > tolerated();
     }
 
     /**
@@ -255,7 +273,7 @@ public final class Peers {
      * network has come as far as its own height, but never that it has come no further.
      */
     public boolean haveEnoughClaimedAHeight() {
-        return counted().stream().filter(Peer::isWitness).count() + 1 >= counted.supermajority();
+        return count(counted(), Peer::isWitness) + 1 >= counted.supermajority();
     }
 
     /** The same without those whose ledgers are behind their logs, and without this node if it has no seat. */
@@ -265,14 +283,11 @@ public final class Peers {
 
     /** How many peers know what they have signed, are not behind their logs, and claim that height at least. */
     public int witnessesFrom(long height) {
-        return (int) counted().stream()
-                .filter(peer -> peer.witness == Message.Witness.YES && peer.height >= height)
-                .count();
+        return count(counted(), peer -> peer.witness == Message.Witness.YES && peer.height >= height);
     }
 
     public void sweep() {
-        roundTripsMillis =
-                seated.stream().mapToLong(Peer::roundTripMillis).sorted().toArray();
+        roundTripsMillis = sorted(seated, Peer::roundTripMillis);
     }
 
     public long medianRoundTripMillis() {
@@ -283,9 +298,22 @@ public final class Peers {
     public @Nullable Peer chooseNear(Predicate<Peer> isFit) {
         int near =
                 Math.min(roundTripsMillis.length, Math.max(CANDIDATES / 2, roundTripsMillis.length / PEERS_PER_NEAR));
-        return near == 0
-                ? null
-                : choose(peer -> peer.roundTripMillis() <= roundTripsMillis[near - 1] && isFit.test(peer), _ -> 0);
+        if (near == 0) {
+            return null;
+        }
+        long nearMillis = roundTripsMillis[near - 1];
+        int first = random.nextInt(Math.max(1, seated.size()));
+        for (int draw = 0; draw < seated.size(); draw++) {
+            Peer peer = drawn(seated, first + draw);
+            if (peer.roundTripMillis() <= nearMillis && isFit.test(peer)) {
+                return peer;
+            }
+        }
+        return null;
+    }
+
+    private static Peer drawn(List<Peer> among, int place) {
+        return among.get(place < among.size() ? place : place - among.size());
     }
 
     /** The cheapest of a few seated peers drawn at random from those that are fit. */
@@ -295,12 +323,17 @@ public final class Peers {
 
     public @Nullable Peer choose(List<Peer> among, Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
         Peer best = null;
+        double bestCost = 0;
         int first = random.nextInt(Math.max(1, among.size()));
         for (int draw = 0, found = 0; draw < among.size() && found < CANDIDATES; draw++) {
-            Peer peer = among.get((first + draw) % among.size());
+            Peer peer = drawn(among, first + draw);
             if (isFit.test(peer)) {
                 found++;
-                best = best == null || cost.applyAsDouble(peer) < cost.applyAsDouble(best) ? peer : best;
+                double itsCost = cost.applyAsDouble(peer);
+                if (best == null || itsCost < bestCost) {
+                    best = peer;
+                    bestCost = itsCost;
+                }
             }
         }
         return best;

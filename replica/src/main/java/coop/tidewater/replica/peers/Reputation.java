@@ -4,23 +4,18 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.peers.Offence.Role;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 
 /** The one record of peers' {@link Offence}s, by seat. It steers whom to ask and whom to build on, and never what is ordered. */
 public final class Reputation {
-    private static final class Debt {
-        long offendedMillis;
-
-        /** As it stood at the last offence. */
-        long millis;
-    }
+    private static final int ROLES = Role.values().length;
 
     private final Clock clock;
     private final Counters counters;
-    private final Map<Role, List<Debt>> debts = new EnumMap<>(Role.class);
+
+    // Both by seat and role. A debt is as it stood at the last offence.
+    private long[] debtsMillis = {};
+    private long[] offendedMillis = {};
 
     public Reputation(Clock clock, Counters counters) {
         this.clock = clock;
@@ -32,15 +27,15 @@ public final class Reputation {
     }
 
     public void report(int seat, Offence offence, double times) {
-        Debt debt = debtOf(seat, offence.role);
-        debt.millis = leftMillis(debt, offence.role) + (long) (times * offence.penaltyMillis);
-        debt.offendedMillis = clock.nowMillis();
+        int cell = cellOf(seat, offence.role);
+        debtsMillis[cell] = leftMillis(seat, offence.role) + (long) (times * offence.penaltyMillis);
+        offendedMillis[cell] = clock.nowMillis();
         counters.add(Mark.OFFENCES);
     }
 
     /** For an offence that lasts: the debt is brought up to its penalty, and no further. */
     public void reportOnce(int seat, Offence offence) {
-        long lackingMillis = offence.penaltyMillis - leftMillis(debtOf(seat, offence.role), offence.role);
+        long lackingMillis = offence.penaltyMillis - leftMillis(seat, offence.role);
         if (lackingMillis > 0) {
             report(seat, offence, (lackingMillis + 0.5) / offence.penaltyMillis);
         }
@@ -48,33 +43,42 @@ public final class Reputation {
 
     /** Takes back an offence that has turned out to be none. */
     public void withdraw(int seat, Offence offence, double times) {
-        Debt debt = debtOf(seat, offence.role);
-        debt.millis = Math.max(0, debt.millis - (long) (times * offence.penaltyMillis));
+        int cell = cellOf(seat, offence.role);
+        debtsMillis[cell] = Math.max(0, debtsMillis[cell] - (long) (times * offence.penaltyMillis));
     }
 
     public void pardonAll(Role role) {
-        debts.remove(role);
+        for (int cell = cellOf(0, role); cell < debtsMillis.length; cell += ROLES) {
+            debtsMillis[cell] = 0;
+        }
     }
 
     public boolean isSuspect(int seat, Role role) {
-        return leftMillis(debtOf(seat, role), role) > role.toleratedMillis;
+        return leftMillis(seat, role) > role.toleratedMillis;
     }
 
     /** How deep its debt was at its last offence. This ranks suspects, for when some of them are needed. */
     public long depthMillis(int seat, Role role) {
-        return debtOf(seat, role).millis;
+        int cell = cellOf(seat, role);
+        return debtsMillis[cell];
     }
 
-    private long leftMillis(Debt debt, Role role) {
-        long ageMillis = clock.nowMillis() - debt.offendedMillis;
-        return ageMillis >= role.longestMillis ? 0 : Math.max(0, debt.millis - ageMillis);
-    }
-
-    private Debt debtOf(int seat, Role role) {
-        List<Debt> bySeat = debts.computeIfAbsent(role, _ -> new ArrayList<>());
-        while (bySeat.size() <= seat) {
-            bySeat.add(new Debt());
+    private long leftMillis(int seat, Role role) {
+        int cell = cellOf(seat, role);
+        if (debtsMillis[cell] == 0) {
+            return 0;
         }
-        return bySeat.get(seat);
+        long ageMillis = clock.nowMillis() - offendedMillis[cell];
+        return ageMillis >= role.longestMillis ? 0 : Math.max(0, debtsMillis[cell] - ageMillis);
+    }
+
+    /** It may replace the tables. */
+    @SuppressWarnings("EnumOrdinal") // It is never stored.
+    private int cellOf(int seat, Role role) {
+        if (seat * ROLES >= debtsMillis.length) {
+            debtsMillis = Arrays.copyOf(debtsMillis, 2 * (seat + 1) * ROLES);
+            offendedMillis = Arrays.copyOf(offendedMillis, debtsMillis.length);
+        }
+        return seat * ROLES + role.ordinal();
     }
 }

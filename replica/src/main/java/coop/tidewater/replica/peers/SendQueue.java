@@ -11,7 +11,6 @@ import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
@@ -186,10 +185,13 @@ public final class SendQueue {
     }
 
     private @Nullable LaneQueue nextLane() {
-        return queues.stream()
-                .filter(queue -> queue.bytes > 0 && !isHeldBack(queue))
-                .min(Comparator.comparingLong(queue -> queue.sentBytes))
-                .orElse(null);
+        LaneQueue next = null;
+        for (LaneQueue queue : queues) {
+            if (queue.bytes > 0 && !isHeldBack(queue) && (next == null || queue.sentBytes < next.sentBytes)) {
+                next = queue;
+            }
+        }
+        return next;
     }
 
     private void sendNext(LaneQueue queue) {
