@@ -227,7 +227,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [673](673-references-are-not-sealed-yet.md) Why references are not sealed yet
 - [674](674-a-removed-device-read-on.md) A removed device read a closed space's later posts
 - [675](675-three-faults-of-a-private-door.md) Three faults of a private door
-- [676](676-a-spaces-hash-confirms-its-members.md) A space's hash confirms a guess at its members. Open for those that are not closed
+- [676](676-a-spaces-hash-confirms-its-members.md) A space's hash confirmed a guess at its members
 - [member-11](member-11-mandates-that-nobody-answers-for.md) Mandates that nobody answers for
 - [member-12](member-12-a-rent-paid-by-hand-and-collected.md) A rent that was paid by hand, and collected as well
 - [565](565-one-confirmation.md) One confirmation, which no second tap can reach

@@ -60,6 +60,7 @@ public final class Founding implements AutoCloseable {
     private final FoundingCoops coops = new FoundingCoops();
     private final FoundingPosts posts;
     private final FoundingTrees trees;
+    private final MessageDigest secrets = Hash.newDigest();
     private long supply;
 
     private Archives archives = Archives.NONE;
@@ -99,6 +100,11 @@ public final class Founding implements AutoCloseable {
         supply += account.balance();
         accounts.set(accounts.size(), account.bytes());
         return accounts.size() - 1L;
+    }
+
+    /** The first salts come from the accounts, which may be guessed, and from these: bytes that only the founders know. */
+    public void addSecret(byte[] bytes) {
+        secrets.update(bytes);
     }
 
     /** Gives a co-op the budget for so many members, though they are yet to be enrolled. */
@@ -179,16 +185,16 @@ public final class Founding implements AutoCloseable {
         if (isOfVersion1) {
             trees.forget();
         }
+        IntStream.range(0, accounts.size()).mapToObj(accounts::get).forEach(secrets::update);
+        Hash secret = Hash.fromBytes(secrets.digest());
         var written = Map.of(
                 StateTable.ACCOUNTS,
-                writeAccounts(roster.version()),
+                writeAccounts(roster.version(), secret),
                 StateTable.SPACES,
                 write(
                         Table.SPACES,
                         spaces.size(),
-                        space -> spaces.get(space)
-                                .withTree(trees.seal(Owner.Kind.SPACE, space))
-                                .bytes()),
+                        space -> sealSpace(space, secret).bytes()),
                 StateTable.POSTS,
                 posts.finish(),
                 StateTable.GOVERNANCE,
@@ -217,10 +223,15 @@ public final class Founding implements AutoCloseable {
         }
     }
 
-    private StateSummary.Extent writeAccounts(int version) {
-        MessageDigest all = Hash.newDigest();
-        IntStream.range(0, accounts.size()).mapToObj(accounts::get).forEach(all::update);
-        Hash secret = Hash.fromBytes(all.digest());
+    private Space sealSpace(int number, Hash secret) {
+        Space space = spaces.get(number);
+        if (!space.open()) {
+            trees.saltIfUsed(number, secret);
+        }
+        return space.withTree(trees.seal(Owner.Kind.SPACE, number));
+    }
+
+    private StateSummary.Extent writeAccounts(int version, Hash secret) {
         return write(Table.ACCOUNTS, accounts.size(), number -> {
             Account account = Decoder.whole(accounts.get(number), Account::decode)
                     .withTree(trees.seal(Owner.Kind.ACCOUNT, number));

@@ -1,9 +1,11 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.rules.RoleChange;
+import coop.tidewater.ledger.rules.SpaceSalt;
 import coop.tidewater.ledger.state.TreePages;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
@@ -53,6 +55,13 @@ final class FoundingTrees {
                 (change.member() * ROLES.size() + ROLES.indexOf(change.before())) * ROLES.size()
                         + ROLES.indexOf(change.after()));
         return change.writeInAccount(inRecord, this::of);
+    }
+
+    void saltIfUsed(long space, Hash secret) {
+        Owner owner = Sorts.SALT.owner(space);
+        if (noted.containsKey(owner)) {
+            SpaceSalt.stir(of(owner), space, secret);
+        }
     }
 
     private void note(Owner owner, long item) {

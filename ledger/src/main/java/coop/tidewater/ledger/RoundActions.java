@@ -21,7 +21,7 @@ record RoundActions(List<Action> all, BitSet deferred) {
     private static final int MANY_TOUCHES = 1_500;
 
     static RoundActions of(List<CheckedEvent> events, State state, BlockHeader last, long timeMillis) {
-        var touches = new Touches(state.accounts()::get, timeMillis);
+        var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis);
         var actions = new ArrayList<Action>();
         var claims = new ArrayList<TouchRation.Claim>();
         for (CheckedEvent event : events) {
@@ -67,8 +67,10 @@ record RoundActions(List<Action> all, BitSet deferred) {
 
     /** Any thread may call it. It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
     static Optional<Runnable> prefetchOf(CheckedEvent event, State state) {
-        var touches =
-                new Touches(state::certifiedAccount, state.anchor().header().timeMillis());
+        var touches = new Touches(
+                state::certifiedAccount,
+                state::certifiedSpace,
+                state.anchor().header().timeMillis());
         Collection<List<Touches.Touch>> wanted = byOwner(event.actions().stream()
                 .flatMap(action -> touches.of(action).stream())
                 .limit(TouchRation.LEAST_PER_BLOCK / 4));

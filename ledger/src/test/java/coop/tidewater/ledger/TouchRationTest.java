@@ -61,7 +61,7 @@ class TouchRationTest {
 
     @Test
     void aBatchThatNeedsMoreThanANodesPartHasItsTurnAndARecoveryNeverWaits() {
-        List<Touches.Touch> one = new Touches(_ -> Optional.empty(), 0)
+        List<Touches.Touch> one = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0)
                 .of(requests(5, 1).getFirst())
                 .subList(0, 1);
         Action other = requests(5, 1).getFirst();
@@ -108,7 +108,7 @@ class TouchRationTest {
                 Operation.Publish.unsalted(Town.COMMONS, new byte[1]),
                 new Operation.Vote(3, Motion.HALT))) {
             Action action = town.unsigned(3, tablet.publicKey(), town.nextNumber(3), Action.NO_EXPIRY, ordinary);
-            assertThat(new Touches(state.accounts()::get, town.nowMillis()).of(action))
+            assertThat(new Touches(state.accounts()::get, state.spaces()::get, town.nowMillis()).of(action))
                     .isEmpty();
             assertThat(rules.apply(action).map(Outcome::verdict)).contains(Verdict.DONE);
         }

@@ -1,7 +1,8 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
 
 /** The account that an action acts for, as it was just before, and the key that signed. */
-record ActingAccount(long number, Account account, PublicKey key) {}
+record ActingAccount(long number, Account account, PublicKey key, Hash actionId) {}

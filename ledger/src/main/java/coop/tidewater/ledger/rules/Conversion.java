@@ -21,6 +21,7 @@ public final class Conversion {
         var trees = new TreeConversion(records);
         trees.fill(old -> all.update(old.bytes()));
         Hash secret = Hash.fromBytes(all.digest());
+        trees.saltSpaces(secret);
         trees.price((number, account) -> account.withSalt(account.salt().stirredWith(secret, number)));
     }
 }

@@ -49,14 +49,15 @@ final class Memberships {
     }
 
     /** Takes away any role or earlier listing. */
-    void list(long space, Listing listing) {
-        set(listing.moderator(), listing.account(), space, Optional.empty());
+    void list(ActingAccount moderator, long space, Listing listing) {
+        set(moderator, listing.account(), space, Optional.empty());
         trees.of(Sorts.LISTINGS, space).put(listing.account(), listing);
         meter.hold(listing.moderator(), Prices.INVITATION_BYTES);
     }
 
     /** It also takes the member off the space's list. A member answers for their own roles, and the giver for an invitation. */
-    void set(long giver, long member, long space, Optional<Role> role) {
+    void set(ActingAccount signer, long member, long space, Optional<Role> role) {
+        long giver = signer.number();
         Roles inRecord = recordsRoles(member);
         Roles holding = inRecord.settle(space) ? inRecord : treesRoles(member);
         Optional<Role> before = holding.in(space);
@@ -68,7 +69,11 @@ final class Memberships {
         }
         Roles changed = new RoleChange(member, space, before, role, giver).write(inRecord, trees::of);
         accounts.change(member, account -> account.withRoles(changed));
-        spaces.change(space, found -> found.withRoleChange(before, role));
+        Space found = spaces.get(space).orElseThrow();
+        spaces.set(space, found.withRoleChange(before, role));
+        if (!found.open()) {
+            SpaceSalt.stir(trees.of(Sorts.SALT.owner(space)), space, signer.actionId());
+        }
         before.ifPresent(old -> meter.hold(holding.hostOf(space).orElse(member), -Prices.of(old)));
         role.ifPresent(given -> meter.hold(given.isInSpace() ? member : giver, Prices.of(given)));
     }

@@ -62,7 +62,7 @@ final class SpaceRules {
                         < MAX_SHOWN_FROM_ONE_HOST;
         return isShown
                 ? changeRole(host, guest, space, Optional.of(Role.INVITED))
-                : list(space, new Listing(guest, host.number(), false));
+                : list(host, space, new Listing(guest, host.number(), false));
     }
 
     Verdict expel(ActingAccount moderator, long space, long member, boolean bans) {
@@ -83,7 +83,7 @@ final class SpaceRules {
             return Verdict.OUTRANKED;
         }
         return bans
-                ? list(space, new Listing(member, moderator.number(), true))
+                ? list(moderator, space, new Listing(member, moderator.number(), true))
                 : changeRole(moderator, member, space, Optional.empty());
     }
 
@@ -138,13 +138,13 @@ final class SpaceRules {
         return changeRole(admin, member, space, Optional.of(role));
     }
 
-    private Verdict list(long space, Listing listing) {
-        members.list(space, listing);
+    private Verdict list(ActingAccount moderator, long space, Listing listing) {
+        members.list(moderator, space, listing);
         return Verdict.DONE;
     }
 
     private Verdict changeRole(ActingAccount signer, long member, long space, Optional<Role> role) {
-        members.set(signer.number(), member, space, role);
+        members.set(signer, member, space, role);
         return Verdict.DONE;
     }
 

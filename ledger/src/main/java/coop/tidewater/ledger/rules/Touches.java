@@ -13,6 +13,7 @@ import coop.tidewater.protocol.state.PaidRequests;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
+import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
  * The places in trees that an action may read or write. They follow from its bytes and from records in memory, so they can be counted
  * against the {@link TouchRation} and fetched before it is applied. An ordinary payment or post has none, and nor has a halt.
  */
-public record Touches(LongFunction<Optional<Account>> accounts, long timeMillis) {
+public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Optional<Space>> spaces, long timeMillis) {
     /**
      * @param key is worked out only to fetch it, since counting must cost little
      * @param following how many of the entries from there on may be read too
@@ -149,6 +150,9 @@ public record Touches(LongFunction<Optional<Account>> accounts, long timeMillis)
         var touches = new ArrayList<>(List.of(at(Sorts.MEMBERS, space, member)));
         for (Sort<Long, ?> sort : besideMembers) {
             touches.add(at(sort, space, member));
+        }
+        if (!spaces.apply(space).map(Space::open).orElse(true)) {
+            touches.add(at(Sorts.SALT, space, true));
         }
         Roles roles = rolesOf(member);
         if (roles.in(space).filter(Role::isInSpace).isEmpty() && (roles.hasMore() || roles.fillRecord())) {

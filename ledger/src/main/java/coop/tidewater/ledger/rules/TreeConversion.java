@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
@@ -63,6 +64,12 @@ final class TreeConversion {
         LongStream.range(0, records.spaces().count()).forEach(this::moveListings);
         LongStream.range(0, heldBytes.length).forEach(number -> list(number, seen));
         listMembers();
+    }
+
+    void saltSpaces(Hash secret) {
+        LongStream.range(0, records.spaces().count())
+                .filter(space -> !records.spaces().get(space).orElseThrow().open())
+                .forEach(space -> SpaceSalt.stir(trees.of(Sorts.SALT.owner(space)), space, secret));
     }
 
     /** @param finish gives each account, by its number, a last change */

@@ -49,7 +49,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that shows each thing only to those whose it is. */
 @Timeout(120)
@@ -284,7 +283,6 @@ class PrivateDoorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "676: only a closed space's tree has a salt", withExceptions = AssertionError.class)
     void norAGuessAtWhoIsInASpaceByInvitation() {
         assertTwinsDiffer(new Operation.CreateSpace("board", false));
     }

@@ -58,7 +58,7 @@ public final class Sorts {
     /** Its bans, and the invitations that their guests' accounts do not show. */
     public static final Sort<Long, Listing> LISTINGS = byNumber(18, Owner.Kind.SPACE, Listing::decode, Listing::encode);
 
-    /** One entry in a closed space: the id of the action that made it. Without it, the tree's hash would confirm a guess at the members. */
+    /** One entry in a space by invitation. Without it, the tree's hash would confirm a guess at the members. */
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
 
