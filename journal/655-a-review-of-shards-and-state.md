@@ -17,7 +17,7 @@ One of each, on four busy cores, with `event-millis = 150`. The real ones were m
 None was reproduced.
 
 - A seat keeps its shards of a period that never seals, with any text that is erased later. That can follow a vote to release, or an import that fails.
-- A read error that passes counts as damage. If the repair then fails too, `Mender` writes zeros over the part. That costs one seat its shards of it until the next repair.
+- A read error that passes counts as damage. If the repair then fails too, `Mender` writes zeros over the part. That costs one seat its shards of it until the next repair. Since reproduced and mended: [740](740-a-read-error-cost-a-seat-its-shards.md).
 - No metric tells imports from new periods, so none says when version 1's archives can go.
 - Version 1's lines are derived from the genesis on. After a gap that a vote left, those that no node still has cannot be imported.
 - Liars can doubt every period beforehand. One honest seat that is cut off while it repairs then has those periods coded again. That costs only work.

@@ -23,6 +23,7 @@ import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.replica.history.HistoryEffects;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -319,6 +320,44 @@ class SealedHistoryTest {
         network.run(120_000);
         assertThat(network.happened).contains(HistoryEffects.Happening.DAMAGE_FOUND);
         network.audit(List.of(0, 1, 2)).run();
+    }
+
+    /** If the heads cannot be read either, the seat codes what its ledger still has, which is not what was sealed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReadErrorThatPassesCostsNoShardThoughNoRepairWasPossible(boolean headsToo) {
+        ShardedNetwork network = withHistory(4, headsToo ? Ledger.KEEP_ALL_HISTORY : 0);
+        network.run(10_000);
+        ShardDisk disk = network.peers.get(0).shards;
+        ShardDisk before = disk.copy();
+        network.peers.tailMap(1).values().forEach(peer -> peer.isSilent = true);
+        network.erase(POST);
+        disk.setUnreadable(name -> headsToo || name.contains("-part-"));
+        network.run(60_000);
+        disk.setUnreadable(_ -> false);
+
+        assertThat(network.happened).contains(HistoryEffects.Happening.FAILING);
+        assertThat(before.names())
+                .filteredOn(name -> name.contains("-part-"))
+                .isNotEmpty()
+                .allMatch(name -> Arrays.equals(
+                        disk.get(name).orElseThrow(), before.get(name).orElseThrow()));
+    }
+
+    @Test
+    void aPartThatCannotBeReadIsReplacedByAWholeOne() {
+        ShardedNetwork network = withHistory(4, 0);
+        ShardDisk disk = network.peers.get(0).shards;
+        String part = disk.names().stream()
+                .filter(name -> name.contains("/0-part-"))
+                .findFirst()
+                .orElseThrow();
+        byte[] sound = disk.get(part).orElseThrow();
+        disk.put(part, new byte[1]);
+        disk.setUnreadable(name -> disk.size(name).orElse(0) == 1);
+        network.run(60_000);
+
+        assertThat(disk.get(part).orElseThrow()).isEqualTo(sound);
     }
 
     /** For more: -Dhistory.seeds=FIRST-END. */

@@ -85,12 +85,19 @@ public final class SectionWriter {
     private void store() {
         int number = (roots.size() - 1) / Section.STRIPES_PER_PART;
         Section named = expected.orElseGet(() -> soFar(new byte[0]));
-        if (part.size() > 0
-                && number < named.parts()
-                && (expected.isEmpty() || target.shelf.part(target.period, named.nameOf(number)).length == 0)) {
+        if (part.size() > 0 && number < named.parts() && mayStoreAs(named.nameOf(number), number)) {
             target.shelf.putPart(target.period, named.nameOf(number), part.toBytes());
         }
         part.clear();
+    }
+
+    /** Other shards than the name stands for replace nothing: a part that cannot be read just now may be sound. */
+    private boolean mayStoreAs(Hash name, int number) {
+        return name.equals(soFar(new byte[0]).nameOf(number))
+                || target.shelf
+                        .readablePart(target.period, name)
+                        .filter(stored -> stored.length == 0)
+                        .isPresent();
     }
 
     private Section soFar(byte[] index) {

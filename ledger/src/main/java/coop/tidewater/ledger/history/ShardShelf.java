@@ -114,11 +114,21 @@ public final class ShardShelf {
         return partRange(period, part, 0, Integer.MAX_VALUE);
     }
 
+    /** No bytes if it is missing, and empty if it cannot be read. That may pass, so only all of its shards may then take its place. */
+    public Optional<byte[]> readablePart(long period, Hash part) {
+        return readableRange(period, part, 0, Integer.MAX_VALUE);
+    }
+
     private byte[] partRange(long period, Hash part, int offset, int length) {
+        return readableRange(period, part, offset, length).orElse(new byte[0]);
+    }
+
+    private Optional<byte[]> readableRange(long period, Hash part, int offset, int length) {
         try {
-            return store.range(nameOf(period, "part", part), offset, length).orElse(new byte[0]);
+            return Optional.of(
+                    store.range(nameOf(period, "part", part), offset, length).orElse(new byte[0]));
         } catch (UnreadableException badSector) {
-            return new byte[0];
+            return Optional.empty();
         }
     }
 

@@ -103,7 +103,8 @@ final class Mender {
     private CompletableFuture<Boolean> mendPart(Section section, ShardQuestion.Rebuilt first, boolean wasHeld) {
         long period = first.period();
         int part = first.stripe() / Section.STRIPES_PER_PART;
-        byte[] stored = shelf.part(period, section.nameOf(part));
+        Optional<byte[]> readable = shelf.readablePart(period, section.nameOf(part));
+        byte[] stored = readable.orElse(new byte[0]);
         List<ShardQuestion.Rebuilt> lacking = section.stripesOf(part)
                 .mapToObj(stripe ->
                         new ShardQuestion.Rebuilt(period, first.digest(), first.kind(), stripe, first.place()))
@@ -137,7 +138,12 @@ final class Mender {
                                     return true;
                                 }))
                         .toList())
-                .whenComplete((_, _) -> shelf.putPart(period, section.nameOf(part), mended))
+                .whenComplete((_, failure) -> {
+                    // Only a whole part may replace one that could not be read, and may yet be sound.
+                    if (failure == null || readable.isPresent()) {
+                        shelf.putPart(period, section.nameOf(part), mended);
+                    }
+                })
                 .thenApply(_ -> true);
     }
 

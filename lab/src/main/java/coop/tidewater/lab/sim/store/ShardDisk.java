@@ -2,12 +2,14 @@ package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.ledger.archive.ListableStore;
 import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.archive.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** A seat's folder of shards, which can fill up and rot. */
@@ -15,6 +17,7 @@ public final class ShardDisk implements ListableStore {
     private final MemoryArchive files = new MemoryArchive();
     private boolean isFull;
     private boolean hasRotted;
+    private Predicate<String> isUnreadable = _ -> false;
 
     public ShardDisk copy() {
         var copy = new ShardDisk();
@@ -25,6 +28,11 @@ public final class ShardDisk implements ListableStore {
 
     public void setFull(boolean full) {
         isFull = full;
+    }
+
+    /** Reading such files gives an error, though they are sound. */
+    public void setUnreadable(Predicate<String> names) {
+        isUnreadable = names;
     }
 
     /** About every third file has a bit flipped, is cut short or is gone. */
@@ -77,6 +85,9 @@ public final class ShardDisk implements ListableStore {
 
     @Override
     public Optional<byte[]> range(String name, long offset, int length) {
+        if (isUnreadable.test(name) && files.size(name).isPresent()) {
+            throw new UnreadableException("cannot read " + name, new IOException("Input/output error"));
+        }
         return files.range(name, offset, length);
     }
 }
