@@ -1,12 +1,9 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.NodeLedger;
-import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.ledger.history.SealingView;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
@@ -19,15 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The co-ops' operators. They propose, approve and enact the plan's motions, as ordinary clients of the network. */
 final class Operators {
     private static final String NEW_ADDRESS = "elsewhere:9700";
     private static final Change.Upgrade UPGRADE = new Change.Upgrade(Version.newest() + 1, 0);
-
-    private static final long REMOVAL_PATIENCE_MICROS = Micros.ofSeconds(45);
 
     private final World world;
     private final ArrayDeque<Membership.Motion> motions;
@@ -83,7 +77,7 @@ final class Operators {
                     switch (motion.kind()) {
                         case MOVE -> move(world.machines().get(motion.node()), ledger.governance());
                         case UPGRADE -> upgrade(world.machines().get(motion.node()), ledger);
-                        default -> further(motion, ledger, nowMicros);
+                        default -> further(motion, ledger);
                     }
                 });
         if (motions.size() < before) {
@@ -124,7 +118,7 @@ final class Operators {
         }
     }
 
-    private void further(Membership.Motion motion, NodeLedger ledger, long nowMicros) {
+    private void further(Membership.Motion motion, NodeLedger ledger) {
         Governance governance = ledger.governance();
         if (candidate == null) {
             candidate = StandInSigner.newKeysFor(motion.node(), ++keysMade);
@@ -137,7 +131,7 @@ final class Operators {
         }
         boolean isOver = switch (motion.kind()) {
             case ADMIT -> isSeated;
-            case REMOVE -> !isSeated || roster.size() <= Governance.MIN_SEATS || givesUp(motion, ledger, nowMicros);
+            case REMOVE -> !isSeated || roster.size() <= Governance.MIN_SEATS;
             default -> hasNewKeys;
         };
         Change change = switch (motion.kind()) {
@@ -152,26 +146,6 @@ final class Operators {
         } else {
             vote(change, governance, ledger.certified().timeMillis());
         }
-    }
-
-    /** The bug history-16: in a small roster, no honest holder may be removed while a liar holds no shards. */
-    private boolean givesUp(Membership.Motion removal, NodeLedger ledger, long nowMicros) {
-        if (nowMicros - Math.max(removal.micros(), lastMotionMicros()) < REMOVAL_PATIENCE_MICROS) {
-            return false;
-        }
-        Periods periods = ledger.sealingView().map(SealingView::periods).orElse(null);
-        boolean isBlocked = periods != null
-                && LongStream.range(0, periods.sealing().settled())
-                        .mapToObj(periods::get)
-                        .flatMap(period -> period.seal().stream())
-                        .anyMatch(seal -> ledger.governance().roster().seats().stream()
-                                .anyMatch(
-                                        seat -> !world.machines().get(seat.id()).isHonest()
-                                                && !seal.holders().contains(seat.id())));
-        if (isBlocked) {
-            world.honestMachines().getFirst().count("removals_blocked_by_a_liar");
-        }
-        return isBlocked;
     }
 
     private void vote(Change change, Governance governance, long ledgerMillis) {

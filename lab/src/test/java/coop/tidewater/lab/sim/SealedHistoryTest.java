@@ -260,7 +260,7 @@ class SealedHistoryTest {
         while (network.vote(new Change.Remove(seat)) == Verdict.DONE) {
             seat--;
         }
-        assertThat(network.peers).hasSize(7);
+        assertThat(network.peers).hasSize(8);
 
         network.peers.values().forEach(peer -> peer.isSilent = false);
         network.settle();
@@ -294,6 +294,35 @@ class SealedHistoryTest {
         network.peers.values().forEach(peer -> peer.shards.setFull(false));
         List.of(3, 2).forEach(seat -> removeAsSoonAsAllowed(seat, network));
         network.requireNothingLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6, 9})
+    void liarsThatHoldNothingBlockNoRemoval(int seats) {
+        var network = new ShardedNetwork(seats, seats);
+        network.peers.subMap(1, 1 + (seats - 1) / 3).values().forEach(peer -> peer.isSilent = true);
+        IntStream.range(0, 12).forEach(_ -> network.act(50));
+        network.settle();
+        network.run(20_000);
+        assertThat(network.vote(new Change.Remove(seats - 1))).isEqualTo(Verdict.DONE);
+        network.requireNothingLost();
+    }
+
+    @Test
+    void anAdmissionWaitsWhileItWouldAllowMoreFaultsThanTheShardsOutlast() {
+        ShardedNetwork network = withHistory(4, 0);
+        while (network.peers.size() < 9) {
+            network.admit();
+            network.peers.values().forEach(peer -> peer.shards.setFull(true));
+        }
+        assertThat(network.vote(new Change.Admit(StandInSigner.newKeysFor(99, 99))))
+                .isEqualTo(Verdict.TOO_MANY_SEATS);
+        network.audit(network.peers.tailMap(2).keySet()).run();
+
+        network.peers.values().forEach(peer -> peer.shards.setFull(false));
+        network.settle();
+        network.admit();
+        network.audit(network.peers.tailMap(3).keySet()).run();
     }
 
     private static void removeAsSoonAsAllowed(int seat, ShardedNetwork network) {

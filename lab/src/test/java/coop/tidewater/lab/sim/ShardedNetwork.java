@@ -192,6 +192,7 @@ final class ShardedNetwork {
     final SplittableRandom random;
     ArchiveSource archives = ArchiveSource.NONE;
     long nowMillis = 1;
+    boolean dropsHolds;
 
     private final Genesis genesis;
     private final long historyBytes;
@@ -335,7 +336,8 @@ final class ShardedNetwork {
     void order(List<Action> actions) {
         nowMillis += Reconciler.TICK_MILLIS;
         long epoch = ledger().roster().epoch();
-        var event = new CheckedEvent(Hash.ZERO, epoch, 0, actions, List.of(), List.copyOf(said));
+        var event =
+                new CheckedEvent(Hash.ZERO, epoch, 0, actions, List.of(), dropsHolds ? List.of() : List.copyOf(said));
         said.clear();
         extend(ledger -> ledger.apply(epoch, ledger.applied().nextRound(), clock.wallMillis(), List.of(event))
                 .orElseThrow());
@@ -444,8 +446,8 @@ final class ShardedNetwork {
     boolean isOnAnyShard(long post) {
         long period = periods().withPage(post / Post.PER_PAGE).orElseThrow();
         Hash sealed = periods().get(period).seal().orElseThrow().digest();
-        String text = new String(textOf(post), StandardCharsets.ISO_8859_1);
-        return audit(peers.keySet())
+        return isInTheClearOnAnyShard(post)
+                || audit(peers.keySet())
                         .source()
                         .fromAny("it", copy -> copy.post(post).body().length > 0)
                 || peers.values().stream().anyMatch(peer -> {
@@ -453,11 +455,14 @@ final class ShardedNetwork {
                     var shelf = new ShardShelf(swept);
                     shelf.keepOnly(
                             period, Map.of(sealed, shelf.head(period, sealed).orElseThrow()));
-                    return !swept.names().equals(peer.shards.names())
-                            || swept.names().stream()
-                                    .anyMatch(name -> new String(
-                                                    swept.get(name).orElseThrow(), StandardCharsets.ISO_8859_1)
-                                            .contains(text));
+                    return !swept.names().equals(peer.shards.names());
                 });
+    }
+
+    boolean isInTheClearOnAnyShard(long post) {
+        String text = new String(textOf(post), StandardCharsets.ISO_8859_1);
+        return peers.values().stream()
+                .flatMap(peer -> peer.shards.names().stream().flatMap(name -> peer.shards.get(name).stream()))
+                .anyMatch(file -> new String(file, StandardCharsets.ISO_8859_1).contains(text));
     }
 }

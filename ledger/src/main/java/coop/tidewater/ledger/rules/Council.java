@@ -128,8 +128,11 @@ final class Council {
         if (verdict != Verdict.DONE) {
             return verdict;
         }
-        if (proposal.change() instanceof Change.Remove(int leaving) && periods.cannotSpare(leaving)) {
+        if (proposal.change() instanceof Change.Remove(int leaving) && !periods.allowsRemoving(leaving)) {
             return Verdict.TOO_FEW_SEATS;
+        }
+        if (proposal.change() instanceof Change.Admit && !periods.allowsAdmitting()) {
+            return Verdict.TOO_MANY_SEATS;
         }
         // This check takes a millisecond, so it is made only for a supermajority, and only once.
         withdraw(proposal);

@@ -7,13 +7,13 @@ import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.history.Sealing;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.StateTable;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -42,9 +42,6 @@ final class PeriodRules {
     private static final long MIN_WAIT_MILLIS = 2_000;
     private static final long MAX_WAIT_MILLIS = 3_600_000;
     private static final int MAX_DOUBLINGS = 12;
-
-    /** Nodes keep more than these for their snapshots. So a hold that is a moment late stops no removal. */
-    private static final int BLOCKS_STILL_WHOLE = 64;
 
     private final Records records;
     private final Records.Array<Period> periods;
@@ -130,29 +127,29 @@ final class PeriodRules {
         });
     }
 
-    /** Whether, by a sample, seats are still making up for holders that have left, or liars could lose a period once this one has. */
-    boolean cannotSpare(int seat) {
+    boolean allowsRemoving(int seat) {
+        return allAllow(seal -> outlasts(seal, seal.holders().contains(seat) ? 1 : 0, roster().size() - 1));
+    }
+
+    /** A newcomer holds nothing yet, and may be the one more fault that the larger roster allows. */
+    boolean allowsAdmitting() {
+        return allAllow(seal -> outlasts(seal, 0, roster().size() + 1));
+    }
+
+    /** By a sample. A period that is lost already must not fix the roster for ever. */
+    private boolean allAllow(Predicate<Period.Seal> change) {
         long count = sealing().periods();
         return LongStream.iterate(
                         0, number -> number < count, number -> number + Math.ceilDiv(count, MAX_LOOKED_AT_PER_BLOCK))
                 .mapToObj(this::period)
-                .anyMatch(period -> period.seal()
-                        .filter(seal -> isThin(seal) || (restsOnShards(period.span()) && needsHolder(seat, seal)))
-                        .isPresent());
+                .flatMap(period ->
+                        period.seal().filter(seal -> period.failures() == 0 || !seal.isDoubtedIn(roster())).stream())
+                .allMatch(seal -> !isThin(seal) && change.test(seal));
     }
 
-    private boolean restsOnShards(Period.Span span) {
-        return span.beginsWithin(records.governance().archives().released())
-                && span.through().height() < height - BLOCKS_STILL_WHOLE;
-    }
-
-    private boolean needsHolder(int seat, Period.Seal seal) {
-        return seal.holders().contains(seat) && !outlastsARemoval(seal, Period.seated(seal.holders(), roster()));
-    }
-
-    /** Whether enough honest ones are left of so many holders, when one of them is removed. */
-    private boolean outlastsARemoval(Period.Seal seal, int holders) {
-        return holders - 1 - Roster.tolerated(roster().size() - 1)
+    /** Whether enough honest holders are left without so many, in a roster of that size. */
+    private boolean outlasts(Period.Seal seal, int leavingHolders, int seats) {
+        return Period.seated(seal.holders(), roster()) - leavingHolders - Roster.tolerated(seats)
                 >= StripeLayout.dataShardsOf(seal.claim().shards());
     }
 
@@ -164,15 +161,12 @@ final class PeriodRules {
         return period.seal().map(seal -> seal.isDoubtedIn(roster())).orElse(true);
     }
 
-    /** To code a period again the seats must read it, so they cannot wait until a removal has left too few holders for that. */
+    /**
+     * To code a period again the seats must read it, so they do that one change of roster before too few holders are left. What outlasts
+     * a removal outlasts an admission, and a supermajority's edition for the present roster outlasts either.
+     */
     private boolean isSound(Period.Seal seal) {
-        // A seat that came later may have no place in the edition, and would be waited for in vain.
-        boolean mayAllHold = seal.epoch() == roster().epoch() && seal.claim().shards() == roster().size();
-        int mostHolders =
-                mayAllHold ? roster().size() : Math.min(seal.claim().shards(), Period.seated(seal.holders(), roster()));
-        return !isThin(seal)
-                && !seal.isDoubtedIn(roster())
-                && (roster().size() <= Governance.MIN_SEATS || outlastsARemoval(seal, mostHolders));
+        return !isThin(seal) && !seal.isDoubtedIn(roster()) && outlasts(seal, 1, roster().size() - 1);
     }
 
     /** A seat that is admitted again may have another disk, and another place. So it must say anew what it holds. */

@@ -24,14 +24,16 @@ public record StripeLayout(int shards, int dataShards, int bytes) {
                 "a stripe is empty, or has shards of over 1 MiB");
     }
 
-    /** A shard for each seat. The honest seats of any supermajority can rebuild it, even without a sixteenth of them. */
+    /** A shard for each seat. */
     public static StripeLayout forSeats(int seats, int bytes) {
         return new StripeLayout(seats, dataShardsOf(seats), bytes);
     }
 
+    /** The honest seats of any supermajority hold so many, even without a sixteenth of them, or after one is removed. */
     public static int dataShardsOf(int seats) {
-        int honestHolders = 2 * Roster.supermajority(seats) - seats;
-        return honestHolders - honestHolders / 16;
+        int honest = Roster.supermajority(seats) - Roster.tolerated(seats);
+        int afterARemoval = Roster.supermajority(seats) - 1 - Roster.tolerated(seats - 1);
+        return Math.clamp(afterARemoval, 1, honest - honest / 16);
     }
 
     public int rows() {

@@ -30,9 +30,9 @@ class StripeTest {
         assertThat(IntStream.rangeClosed(1, Roster.MAX_SEATS))
                 .allMatch(seats ->
                         StripeLayout.forSeats(seats, 1).dataShards() <= Roster.supermajority(seats) - (seats - 1) / 3);
-        assertThat(IntStream.of(4, 300, 1000)
+        assertThat(IntStream.of(4, 5, 6, 300, 1000)
                         .map(seats -> StripeLayout.forSeats(seats, 1).dataShards()))
-                .containsExactly(2, 96, 314);
+                .containsExactly(2, 2, 3, 96, 314);
     }
 
     /** A third of the seats forge, and answer first. Another third have nothing. */

@@ -33,7 +33,7 @@ public enum Verdict {
     TOO_FEW_SEATS(
             20,
             "fewer than four nodes would remain, or the seats are still coding history again after the last change"),
-    TOO_MANY_SEATS(21, "the roster is full"),
+    TOO_MANY_SEATS(21, "the roster is full, or the seats are still coding history again after the last change"),
     NO_SUCH_SEAT(22, "no node in the roster has that id"),
     SEAT_TAKEN(23, "a node in the roster already has that id"),
     KEY_IN_USE(24, "another node in the roster has one of those keys"),
