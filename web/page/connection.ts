@@ -2,6 +2,7 @@ import { signal } from "@preact/signals";
 import { get, set } from "idb-keyval";
 import {
   Client,
+  decode,
   fromHex,
   isDenial,
   type Learnt,
@@ -12,8 +13,11 @@ import {
   type Setback,
   type Trying,
   toHex,
+  Unit,
 } from "../src/index.ts";
+import { UnitCodec } from "../src/unit.ts";
 import { Shelf } from "./shelf.ts";
+import { networkUnit } from "./unit.ts";
 
 const chosen = new Shelf();
 /** Some browsers never answer for their database. Without it the page is only slower. */
@@ -64,6 +68,7 @@ export class Connection {
     for (const restart of connection.shelf.within("restarts").values())
       connection.client.verifier.trustRestart(restart);
     await connection.#recallRosters().catch(() => {});
+    connection.#recallUnit();
     connection.#bookmarkWith(connection.shelf.get("bookmark"));
     connection.branch.value = toHex(connection.client.verifier.branch.hash);
     return connection;
@@ -129,6 +134,27 @@ export class Connection {
     if (anew) this.shelf.set("discovered", JSON.stringify({ time: Date.now(), found: anew }));
   }
 
+  /** A balance is remembered even where the genesis is not. One without a unit is from version 1. */
+  #recallUnit(): void {
+    const kept = this.shelf.get("unit");
+    try {
+      networkUnit.value =
+        this.client.verifier.unit ??
+        (kept ? decode(UnitCodec, fromHex(kept)) : this.shelf.get("position") ? Unit.CREDITS : undefined);
+    } catch {
+      // A damaged one is replaced by the first answer.
+      networkUnit.value = undefined;
+    }
+  }
+
+  #keepUnit(): void {
+    const { unit } = this.client.verifier;
+    if (!unit) return;
+    networkUnit.value ??= unit;
+    const encoded = toHex(UnitCodec.encode(unit));
+    if (this.shelf.get("unit") !== encoded) this.shelf.set("unit", encoded);
+  }
+
   async #recallRosters(): Promise<void> {
     const learnt = await Promise.race([get<Learnt>(this.network), pause(RECALL_WAIT_MILLIS)]);
     if (!learnt) return;
@@ -171,6 +197,7 @@ export class Connection {
 
   /** For before anything proved is shown: not even after a crash does a read go behind it. */
   async keepPosition(): Promise<void> {
+    this.#keepUnit();
     const branch = toHex(this.client.verifier.branch.hash);
     const place = `${branch} ${this.client.position}`;
     if (place !== this.#kept.place) {

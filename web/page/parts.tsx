@@ -4,6 +4,7 @@ import type { ComponentChildren, JSX } from "preact";
 import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { type AnyEntry, type Client, parseAccountName, pause, type Setback } from "../src/index.ts";
 import { keepDraftOf } from "./drafts.ts";
+import { knownUnit, networkUnit } from "./unit.ts";
 import { complaint, setbackWords } from "./words.ts";
 
 export const POLL_MILLIS = 1_500;
@@ -206,7 +207,11 @@ export function Field({ label, name, hint, initial, rows, numeric, optional }: F
       {rows ? (
         <textarea {...shared} rows={rows} />
       ) : (
-        <input {...shared} type="text" inputmode={numeric ? "numeric" : "text"} />
+        <input
+          {...shared}
+          type="text"
+          inputmode={numeric ? (networkUnit.value?.decimals ? "decimal" : "numeric") : "text"}
+        />
       )}
       {hint && <small id={`${id}-hint`}>{hint}</small>}
     </div>
@@ -309,8 +314,8 @@ export function wholeNumber(written: string, what: string): bigint {
 }
 
 export function amountOf(written: string): bigint {
-  const amount = wholeNumber(written, "The amount");
-  if (amount === 0n) throw new RangeError("The amount must be at least 1.");
+  const amount = knownUnit().parse(written);
+  if (amount <= 0n) throw new RangeError(`The amount must be at least ${knownUnit().plain(1n)}.`);
   return amount;
 }
 

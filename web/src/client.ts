@@ -9,6 +9,7 @@ import { type Query, queries, type Reading } from "./queries.ts";
 import { type AnyEntry, Payment, type PaymentEntry, type Receipt } from "./receipts.ts";
 import { hidesARescue, joined, positionOf, Seen, toldOf, withVersion1 } from "./seen.ts";
 import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest, Setback } from "./setback.ts";
+import type { Unit } from "./unit.ts";
 import { prove } from "./unproved.ts";
 import { Verifier } from "./verifier.ts";
 import { ReadingKeys } from "./visit.ts";
@@ -134,6 +135,12 @@ export class Client {
       const [claim] = await link.ask([request], attempt);
       return this.#entryOf({ payment }, claim as Claim);
     }, trying);
+  }
+
+  /** What the network's amounts count. It asks a node only if none has sent the genesis yet. */
+  async unit(trying: Trying = {}): Promise<Unit> {
+    if (!this.verifier.unit) await this.readNewest([queries.governance()], trying);
+    return this.verifier.unit as Unit;
   }
 
   /** Whether the network has yet to move. Its nodes then know fewer kinds of question. It asks again each time, until it has. */

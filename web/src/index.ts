@@ -99,7 +99,7 @@ export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt,
 export { earliestFor, LooksLikeRent, LooksPaid, lookalikeOf, type RentTerms } from "./rent-by-hand.ts";
 export { type RequestStatus, requestStatus } from "./requests.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
-export { rowsOfSheet } from "./sheet.ts";
+export { type Dialect, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";
 export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";
 export type { Account, AccountCard, Governance, Space, WholePost } from "./state.ts";
@@ -116,6 +116,7 @@ export {
   statement,
 } from "./statement.ts";
 export type { Range, Sort } from "./tree.ts";
+export { type DecimalMark, Unit } from "./unit.ts";
 export { type Check, Unproved } from "./unproved.ts";
 export { type Learnt, Verifier } from "./verifier.ts";
 export { asMoved, hasPaidMonth } from "./voter.ts";

@@ -21,6 +21,7 @@ import {
 import { BlockKeys, hash, included, type Ordinates } from "./crypto.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
 import { type AnyEntry, isRestart, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
+import { Unit } from "./unit.ts";
 import { prove, Unproved } from "./unproved.ts";
 import { concat, decode, equal, fromHex, Reader, toHex } from "./wire.ts";
 
@@ -61,6 +62,11 @@ export class Verifier {
   /** Unknown until a node has answered. */
   get foundingTime(): bigint | undefined {
     return this.#genesis?.time;
+  }
+
+  /** Likewise. */
+  get unit(): Unit | undefined {
+    return this.#genesis && (this.#genesis.unit ?? Unit.CREDITS);
   }
 
   get knownRosters(): number {

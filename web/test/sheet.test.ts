@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { parseKeyFile, rowsOfSheet, statementAsCsv, statementAsOfx } from "../src/index.ts";
+import { type Dialect, parseKeyFile, rowsOfSheet, statementAsCsv, statementAsOfx, Unit } from "../src/index.ts";
 import { accountInCell } from "../src/names.ts";
 
 /** It has either a text or a file, and either its rows or words of its refusal. */
@@ -11,6 +11,9 @@ interface Case {
   text?: string;
   encoding?: BufferEncoding;
   file?: string;
+  /** Of euros. Without them it is in whole credits. */
+  decimals?: number;
+  told?: Dialect;
   rows?: string;
   refusal?: string;
 }
@@ -18,17 +21,17 @@ interface Case {
 const bytesOf = (file: string) => readFileSync(new URL(`sheets/${file}`, import.meta.url));
 const cases: Case[] = JSON.parse(bytesOf("cases.json").toString());
 const fileOf = ({ text = "", encoding, file }: Case) => (file ? bytesOf(file) : Buffer.from(text, encoding));
-const read = async (file: Uint8Array) =>
-  (await rowsOfSheet(file))
+const read = async (file: Uint8Array, { decimals, told }: Case) =>
+  (await rowsOfSheet(file, decimals ? new Unit("EUR", "EUR", "€", decimals) : Unit.CREDITS, told))
     .map(({ recipient, amount, reference = "" }) => `${recipient}: ${amount} ${reference}`.trim())
     .join(", ");
 
 for (const sheet of cases) {
   test(`a sheet: ${sheet.name}`, async () => {
     const { rows, refusal } = sheet;
-    if (refusal === undefined) return assert.equal(await read(fileOf(sheet)), rows);
+    if (refusal === undefined) return assert.equal(await read(fileOf(sheet), sheet), rows);
     await assert.rejects(
-      read(fileOf(sheet)),
+      read(fileOf(sheet), sheet),
       (error: Error) => error instanceof RangeError && error.message.includes(refusal),
     );
   });
@@ -43,10 +46,11 @@ test("a damaged sheet is read or refused, and nothing else", async () => {
   const likely = Buffer.from('",;\n\r\t0-.# ');
   let refused = 0;
   for (let round = 0; round < 3_000; round++) {
-    const file = Uint8Array.from(fileOf(cases[below(cases.length)] as Case));
+    const sheet = cases[below(cases.length)] as Case;
+    const file = Uint8Array.from(fileOf(sheet));
     for (let slips = 1 + below(3); slips > 0; slips--)
       file[below(file.length)] = likely[below(2 * likely.length)] ?? below(256);
-    await read(file).catch((error) => {
+    await read(file, sheet).catch((error) => {
       assert.ok(
         error instanceof RangeError && !(error.cause instanceof TypeError && error.message.startsWith("line")),
         error,
@@ -62,6 +66,7 @@ test("a file marks the accounts that could be months, and reads back as it was",
   const accounts = Array.from({ length: 200 }, (_, account) => BigInt(1500 + account));
   const rows = await rowsOfSheet(
     Buffer.from(`account,credits\n${accounts.map((account) => `${accountInCell(account)},1\n`).join("")}`),
+    Unit.CREDITS,
   );
   assert.deepEqual(
     rows.map((row) => row.recipient),
@@ -84,7 +89,7 @@ test("a statement's files have the device's days", (context) => {
   const zone = process.env.TZ;
   context.after(() => (zone === undefined ? delete process.env.TZ : Object.assign(process.env, { TZ: zone })));
   const period = { from: BigInt(Date.parse("2027-01-01T08:00Z")), until: BigInt(Date.parse("2027-02-01T07:30Z")) };
-  const statement = { account: 1n, period, opening: 5n, closing: 5n, rows: [] };
+  const statement = { account: 1n, unit: Unit.CREDITS, period, opening: 5n, closing: 5n, rows: [] };
   process.env.TZ = "America/Los_Angeles";
   assert.match(statementAsCsv(statement), /,2027-01-31T23:30:00-08:00,closing/);
   assert.match(statementAsOfx(statement, new Uint8Array(32)), /<DTEND>20270131233000\.000\[-08]</);

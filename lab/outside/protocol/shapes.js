@@ -15,11 +15,13 @@ const keptSeat = (r) => r.withBytes(() => seat(r));
 const roster = (r) => r.withBytes(() => ({ epoch: r.varint(), version: r.varint(), seats: r.list(keptSeat) }));
 const candidate = (r) => ({ seat: seat(r), possession: r.hex(48) });
 
+const unit = (r) => ({ singular: r.text(), plural: r.text(), sign: r.text(), decimals: r.octet() });
+
 export const genesis = (r) =>
-  r.withBytes(() => ({
-    name: r.text(), roster: roster(r), time: r.varint(),
-    suspends: r.flag(), gatherMillis: r.varint(), intervalMillis: r.varint(), stateRoot: r.hex(),
-  }));
+  r.withBytes(() => {
+    const head = { name: r.text(), roster: roster(r), time: r.varint(), flags: r.octet(), gatherMillis: r.varint(), intervalMillis: r.varint(), stateRoot: r.hex() };
+    return { ...head, unit: head.flags & 2 ? unit(r) : null };
+  });
 
 const limit = (r) => ({ bytes: r.varint(), refillPerHour: r.varint() });
 const budget = (r) => ({ weight: r.varint(), memory: r.varint(), business: limit(r), personal: limit(r), posts: r.varint(), history: r.varint() });

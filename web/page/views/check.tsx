@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import { type AnyEntry, signerIndices, toHex, Verifier } from "../../src/index.ts";
 import { Card, Field, FileDrop, Form } from "../parts.tsx";
+import { networkUnit } from "../unit.ts";
 import { entryWords, figure, receiptFault, refusal, when } from "../words.ts";
 
 const MAX_RECEIPT_FILE_BYTES = 64 << 20;
@@ -48,6 +49,7 @@ function Checker({ verifier }: { verifier: Verifier }) {
     const contents = new Uint8Array(await file.slice(0, MAX_RECEIPT_FILE_BYTES).arrayBuffer());
     const start = performance.now();
     result.value = await verifier.checkReceiptFile(contents).catch((error) => whyInvalid(verifier, contents, error));
+    networkUnit.value = verifier.unit ?? networkUnit.value;
     performance.measure("check receipt", { start });
   };
   const found = result.value;

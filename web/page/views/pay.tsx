@@ -15,7 +15,7 @@ import {
   WAITING_MILLIS,
 } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { credits } from "../words.ts";
+import { amountLabel, credits } from "../words.ts";
 import { Code } from "./codes.tsx";
 import { type Payee, PayeeName, payeeOf } from "./payee.tsx";
 import { reviewPayment, type Terms } from "./payment.tsx";
@@ -46,7 +46,7 @@ export function Pay({ session }: { session: Session }) {
       <ConfirmedForm button="Review" review={review}>
         <div class="pair">
           <Field label="To account" name="recipient" hint="Such as 1042-76" />
-          <Field label="Credits" name="amount" numeric />
+          <Field label={amountLabel()} name="amount" numeric />
         </div>
         <ReferenceField label="Reference" />
       </ConfirmedForm>
@@ -134,7 +134,7 @@ function Contact({ session, link, payee }: RequestProps) {
           button="Review"
           review={(field) => reviewPayment(session, payee, termsIn(field)).then(thenLeave)}
         >
-          <Field label="Credits" name="amount" numeric />
+          <Field label={amountLabel()} name="amount" numeric />
           <ReferenceField label="Reference" initial={link.reference} />
         </ConfirmedForm>
       )}

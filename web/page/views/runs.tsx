@@ -6,7 +6,7 @@ import {
   isLocked,
   mistakenRow,
   NoAnswer,
-  type PaymentRun,
+  PaymentRun,
   payRun,
   progressOf,
   queries,
@@ -17,37 +17,31 @@ import {
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
-import { Field, type Fields, FileField } from "../parts.tsx";
+import { Field, type Fields } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
-import { rowsOf, runOf, totalOf } from "../sheet.ts";
-import { complaint, counted, credits, figure, progressWords, setbackWords } from "../words.ts";
+import { rowsIn, totalOf } from "../sheet.ts";
+import { amountFigure, complaint, counted, credits, figure, progressWords, setbackWords } from "../words.ts";
 import { reviewChange } from "./change.tsx";
 import { Who } from "./payee.tsx";
+import { SheetField } from "./sheet-field.tsx";
 
 const MAX_SHOWN_ROWS = 500;
 
-/** It shows what the page makes of the file before anything is signed. */
 function RunFields() {
-  const summary = useSignal("");
-  const sumUp = async ({ files, form }: HTMLInputElement) => {
-    summary.value = "";
-    form?.addEventListener("reset", () => (summary.value = ""), { once: true });
-    const rows = files?.[0] && (await rowsOf(files[0]).catch(() => undefined));
-    if (rows) summary.value = `The file has ${counted(rows.length, "row")}, of ${credits(totalOf(rows))} in all.`;
+  const sumUp = async (data: FormData) => {
+    const rows = await rowsIn(data);
+    return `The file has ${counted(rows.length, "row")}, of ${credits(totalOf(rows))} in all.`;
   };
   return (
     <>
       <Field label="The run's name" name="name" hint="Such as Wages, May 2027. Each name is paid once." />
-      <div onChange={(event) => sumUp(event.target as HTMLInputElement)}>
-        <FileField label="Its rows" name="rows" hint="A CSV or xlsx file with the columns account and credits." />
-      </div>
-      <p aria-live="polite">{summary.value}</p>
+      <SheetField label="Its rows" hint="A CSV or xlsx file with the columns account and amount." sumUp={sumUp} />
     </>
   );
 }
 
 async function runIn({ connection }: Session, field: Fields, data: FormData): Promise<PaymentRun> {
-  const run = await runOf(field("name"), data.get("rows") as File);
+  const run = new PaymentRun(field("name"), await rowsIn(data));
   if (connection.isInVersion1 && run.rows.some(({ reference }) => reference)) {
     throw new RangeError(
       "Until this network has moved to version 2, rows can have no reference. Rename that column to note.",
@@ -76,7 +70,7 @@ function Payees({ session, rows, balance }: { session: Session; rows: readonly R
                 </small>
               )}
             </span>
-            {figure(row.amount)}
+            {amountFigure(row.amount)}
           </li>
         ))}
       </ul>

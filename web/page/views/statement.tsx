@@ -15,7 +15,7 @@ import {
 } from "../../src/index.ts";
 import { Card, download, Field, type Fields, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { complaint, counted, credits, figure, when } from "../words.ts";
+import { amountFigure, complaint, counted, credits, figure, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 
 /** More would only make the page slow. The files have them all. */
@@ -121,7 +121,16 @@ function Payments({ session, sought, payments, most }: Props & { payments: reado
   const words = searchable(sought).split(/\s+/).filter(Boolean);
   const isSought = ({ line: { counterparty, reference, amount, time } }: StatementRow) => {
     const name = session.contacts.cardOf(counterparty)?.name;
-    const text = searchable([accountName(counterparty), name, reference, amount, figure(amount), when(time)].join(" "));
+    const text = searchable(
+      [
+        accountName(counterparty),
+        name,
+        reference,
+        amountFigure(amount).replaceAll(",", ""),
+        amountFigure(amount),
+        when(time),
+      ].join(" "),
+    );
     return words.every((word) => text.includes(word));
   };
   const found = words.length > 0 ? payments.filter(isSought) : payments;
@@ -192,7 +201,7 @@ function Payment({ session, line }: { session: Session; line: Line }) {
       {change !== 0n && (
         <strong class={change > 0n ? "good" : ""}>
           {change > 0n ? "+" : "−"}
-          {figure(line.amount)}
+          {amountFigure(line.amount)}
         </strong>
       )}
       <button type="button" class="link" onClick={save} aria-label={`Download receipt ${line.position}`}>

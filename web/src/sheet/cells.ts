@@ -1,14 +1,16 @@
 /** Cells as values. Each is read exactly or refused: nothing is rounded, and nothing is guessed. */
 import { accountName, parseAccountName } from "../names.ts";
+import { type DecimalMark, isAmbiguous, type Unit } from "../unit.ts";
 
 /** Also what a spreadsheet has made a date of. */
 export const ACCOUNT_FORM = /^([#'="]*\d+\p{Pd}\d\d"?|\d{4}[-/]\d\d[-/]01)$/u;
 
-const DIGITS = /^(\d+)(?:[.,]0+)?$/;
-const GROUPED = /^([1-9]\d{0,2}([.,'\u2019\p{Zs}])(?:\d{2,3}\2){0,7}\d{3})(?:(?!\2)[.,]0+)?$/u;
-const THOUSANDS_OR_DECIMALS = /^[1-9]\d{0,2}[.,]\d{3}$/;
 const ROUNDED_OR_FAILED = /^(\d([.,]\d+)?[eE]\+\d+|#(N\/A|NAME\?|(REF|VALUE|NUM|NULL|DIV\/0)!))$/;
-const MAX_DIGITS = 18;
+const MAX_AMOUNT = 10n ** 18n - 1n;
+/** A spreadsheet keeps so many digits, so it may have rounded a longer number. */
+export const MAX_EXACT_DIGITS = 15;
+/** A workbook holds 0.1 + 0.2 as 0.30000000000000004. Beyond so many decimals there is only such noise. */
+const MAX_MEANT_DECIMALS = 8;
 
 /** The ways in which people keep a spreadsheet from changing a cell. */
 const AS_TEXT = /^'|^="|"$/g;
@@ -24,7 +26,7 @@ export function demand(condition: unknown, complaint: string): asserts condition
 export function textIn(cell: string, column: string): string {
   demand(
     !cell.includes("\ufffd"),
-    `it is not UTF-8, so '${cell}' cannot be read: save the file as .xlsx, or as CSV UTF-8`,
+    `it is not UTF-8, so '${cell}' cannot be read: save the file as .xlsx or as CSV UTF-8, or name its encoding`,
   );
   demand(!cell.includes("\n"), `the ${column} must be on one line`);
   demand(
@@ -34,15 +36,27 @@ export function textIn(cell: string, column: string): string {
   return cell;
 }
 
-export function wholeNumberIn(cell: string, column: string): bigint {
-  const text = textIn(cell, column);
+/** @param mark is asked only for an amount that needs it */
+export function writtenAmount(text: string, unit: Unit, mark: () => DecimalMark | undefined): bigint {
+  const needsMark = /[.,]\d{3}/.test(text) && isAmbiguous(text);
   demand(
-    !THOUSANDS_OR_DECIMALS.test(text),
-    `'${text}' could have thousands or decimals: write it in digits only, or save the file as .xlsx`,
+    !needsMark || mark(),
+    `'${text}' could have thousands or decimals: for thousands, write ${text.replace(/[.,]/, "")}, or name the decimal mark`,
   );
-  const digits = (DIGITS.exec(text) ?? GROUPED.exec(text))?.[1]?.replace(/\D/g, "");
-  demand(digits && digits.length <= MAX_DIGITS, `'${text}' is not a whole number of ${column}`);
-  return BigInt(digits);
+  const amount = unit.parse(text, needsMark ? mark() : undefined);
+  demand(amount <= MAX_AMOUNT && amount >= -MAX_AMOUNT, `'${text}' is too large`);
+  return amount;
+}
+
+/** That of a workbook's cell which holds a number. */
+export function storedAmount(value: number, unit: Unit): bigint {
+  const wholeDigits = String(Math.trunc(Math.abs(value))).length;
+  demand(
+    wholeDigits + unit.decimals <= MAX_EXACT_DIGITS,
+    `a spreadsheet cannot hold '${value}' exactly: format the column as text, and enter it again`,
+  );
+  const meant = value.toFixed(Math.min(MAX_MEANT_DECIMALS, MAX_EXACT_DIGITS - wholeDigits));
+  return unit.parse(meant.includes(".") ? meant.replace(/\.?0+$/, "") : meant, ".");
 }
 
 export function accountIn(cell: string): bigint {

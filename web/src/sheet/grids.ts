@@ -2,6 +2,7 @@
 import { strFromU8, strToU8, unzipSync, zipSync } from "fflate";
 import Papa from "papaparse";
 import readWorkbook from "read-excel-file/universal";
+import { MAX_EXACT_DIGITS } from "./cells.ts";
 
 /** A row of a file, without the white space round its cells. */
 export interface SheetLine {
@@ -10,14 +11,14 @@ export interface SheetLine {
   readonly cells: readonly string[];
   /** Those cells that had a line break, if only at an end. */
   readonly ofSeveralLines?: readonly string[];
+  /** A workbook's cells, as it holds them. */
+  readonly values?: readonly unknown[];
   readonly hasBadQuotes?: boolean;
 }
 
 /** Spreadsheets write a semicolon where the comma is the decimal mark, and a tab in their "Unicode text". */
 export const SEPARATORS = [",", ";", "\t", "|"];
 const MAX_UNPACKED_MEGABYTES = 256;
-/** A spreadsheet keeps 15 digits, so it may have rounded a longer number. */
-const LEAST_INEXACT = 1e15;
 
 const isUnseen = (character: string) => /[\s\u200b]/.test(character);
 
@@ -35,10 +36,14 @@ const beginsWith = (file: Uint8Array, ...bytes: number[]) => bytes.every((byte, 
 export const isWorkbook = (file: Uint8Array) => beginsWith(file, 0x50, 0x4b, 3, 4);
 export const isOldOrLockedWorkbook = (file: Uint8Array) => beginsWith(file, 0xd0, 0xcf, 0x11, 0xe0);
 
-/** It is UTF-8, unless a byte order mark says otherwise. */
-export function textOf(file: Uint8Array): string {
-  const encoding = beginsWith(file, 0xff, 0xfe) ? "utf-16le" : beginsWith(file, 0xfe, 0xff) ? "utf-16be" : "utf-8";
-  return new TextDecoder(encoding).decode(file).replace(/\r\n?/g, "\n");
+const BYTE_ORDER_MARKS = { "utf-8": [0xef, 0xbb, 0xbf], "utf-16le": [0xff, 0xfe], "utf-16be": [0xfe, 0xff] };
+
+/** @param unmarked the encoding of a file without a byte order mark */
+export function textOf(file: Uint8Array, unmarked = "utf-8"): string {
+  const [marked] = Object.entries(BYTE_ORDER_MARKS).find(([, mark]) => beginsWith(file, ...mark)) ?? [];
+  const decoder = new TextDecoder(marked ?? unmarked);
+  // In one piece, Node 20 takes windows-1252 for Latin-1, and loses the euro sign.
+  return (decoder.decode(file, { stream: true }) + decoder.decode()).replace(/\r\n?/g, "\n");
 }
 
 export function linesOfText(text: string, delimiter: string, most = Infinity): SheetLine[] {
@@ -62,7 +67,7 @@ export async function worksheetsOf(file: Uint8Array): Promise<SheetLine[][]> {
   try {
     const worksheets = await readWorkbook(new Blob([repacked(file)]), { trim: false });
     return worksheets.map(({ data }) =>
-      data.map((row, index) => ({ number: index + 1, cells: row.map(cellText) })).filter(hasContent),
+      data.map((row, index) => ({ number: index + 1, cells: row.map(cellText), values: row })).filter(hasContent),
     );
   } catch (cause) {
     const why = (cause as Error).message;
@@ -94,5 +99,7 @@ function repacked(file: Uint8Array): Uint8Array<ArrayBuffer> {
 
 function cellText(value: unknown): string {
   if (value instanceof Date) return value.toISOString().slice(0, 10);
-  return typeof value === "number" && value >= LEAST_INEXACT ? value.toExponential(6) : trimmed(String(value ?? ""));
+  return typeof value === "number" && Math.abs(value) >= 10 ** MAX_EXACT_DIGITS
+    ? value.toExponential(6)
+    : trimmed(String(value ?? ""));
 }

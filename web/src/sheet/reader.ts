@@ -1,5 +1,6 @@
 /** Reads a sheet from CSV or .xlsx as people save them (docs/SHEETS.md), as the command's `SheetReader` does. */
-import { demand, wholeNumberIn } from "./cells.ts";
+import { type DecimalMark, markShownBy, type Unit } from "../unit.ts";
+import { demand, storedAmount, textIn, writtenAmount } from "./cells.ts";
 import {
   isOldOrLockedWorkbook,
   isWorkbook,
@@ -11,7 +12,24 @@ import {
 } from "./grids.ts";
 
 const MAX_TITLE_ROWS = 50;
+const NOTHING = /^([\p{Sc}\p{Zs}]{0,9}\p{Pd}[\p{Sc}\p{Zs}]{0,9})?$/u;
 const TOTAL = /^((grand |sub-?)?totals?|sum|summe|gesamt):?$/i;
+
+/** What a sheet may leave open. */
+export interface Dialect {
+  /** That of a text without a byte order mark, such as `windows-1252`. Otherwise it is UTF-8. */
+  readonly encoding?: string | undefined;
+  /** Otherwise the column of amounts must show it, wherever that matters. */
+  readonly decimalMark?: DecimalMark | undefined;
+}
+
+export interface SheetRow<Name> {
+  cell(column: Name): string;
+  /** In the unit's smallest parts. It may be negative. */
+  amount(column: Name): bigint;
+  /** For a column in which nothing is written as an empty cell or, as accountants do, as a dash. */
+  amountOrZero(column: Name): bigint;
+}
 
 /** Headings are as `fold` gives them. */
 interface Column {
@@ -55,22 +73,24 @@ function at<T>(line: SheetLine, step: () => T): T {
 export async function readSheet<Name extends string, T>(
   file: Uint8Array,
   kind: SheetKind<Name>,
-  rowOf: (cell: (column: Name) => string) => T,
+  unit: Unit,
+  { encoding, decimalMark }: Dialect,
+  rowOf: (row: SheetRow<Name>) => T,
 ): Promise<T[]> {
-  const { lines, top, separator } = await findHeader(file, kind);
+  const { lines, top, separator } = await findHeader(file, kind, encoding);
   const header = lines[top] as SheetLine;
-  const body = at(header, () => new Body(kind, header, separator));
+  const body = at(header, () => new Body(kind, header, lines.slice(top + 1), separator, unit, decimalMark));
   // Sorting a sheet may move its header down among the rows.
   for (const line of lines.slice(0, top))
     at(line, () => demand(!body.isRow(line), "a row is above the names of the columns"));
   const rows = lines
     .slice(top + 1)
-    .flatMap((line) => at(line, () => (body.takes(line) ? [rowOf((column) => body.cell(line, column))] : [])));
+    .flatMap((line) => at(line, () => (body.takes(line) ? [rowOf(body.rowOf(line))] : [])));
   body.requireNoSplitNumber();
   return rows;
 }
 
-async function findHeader(file: Uint8Array, kind: SheetKind<string>) {
+async function findHeader(file: Uint8Array, kind: SheetKind<string>, encoding: string | undefined) {
   const required = Object.entries(kind.columns).filter(([, column]) => !column.isOptional);
   const topOf = (lines: SheetLine[]) =>
     lines
@@ -90,7 +110,7 @@ async function findHeader(file: Uint8Array, kind: SheetKind<string>) {
     );
     return { lines, top: topOf(lines), separator: undefined };
   }
-  const text = textOf(file);
+  const text = textOf(file, encoding);
   const separator = SEPARATORS.find((tried) => topOf(linesOfText(text, tried, MAX_TITLE_ROWS + 1)) >= 0);
   demand(separator, noHeader);
   const lines = linesOfText(text, separator);
@@ -103,12 +123,16 @@ class Body<Name extends string> {
   #sum = 0n;
   #sumAtLastTotal = 0n;
   #isRagged = false;
+  #hasSoughtMark = false;
   #lineOfSplitNumber: SheetLine | undefined;
 
   constructor(
     private readonly kind: SheetKind<Name>,
     private readonly header: SheetLine,
+    private readonly lines: readonly SheetLine[],
     private readonly separator: string | undefined,
+    private readonly unit: Unit,
+    private mark: DecimalMark | undefined,
   ) {
     for (const [name, column] of Object.entries<Column>(kind.columns)) {
       const [place = -1, ...others] = placesOf(name, column, header);
@@ -126,6 +150,34 @@ class Body<Name extends string> {
     return cells[this.#places.get(column) ?? -1] ?? "";
   }
 
+  rowOf(line: SheetLine): SheetRow<Name> {
+    const cell = (column: Name) => this.cell(line, column);
+    const amount = (column: Name) => {
+      const [text, value] = [textIn(cell(column), column), this.#storedNumber(line, column)];
+      return value === undefined
+        ? writtenAmount(text, this.unit, () => this.#decimalMark())
+        : storedAmount(value, this.unit);
+    };
+    return { cell, amount, amountOrZero: (column) => (NOTHING.test(cell(column)) ? 0n : amount(column)) };
+  }
+
+  #storedNumber({ values }: SheetLine, column: Name): number | undefined {
+    const value = values?.[this.#places.get(column) ?? -1];
+    return typeof value === "number" ? value : undefined;
+  }
+
+  #decimalMark(): DecimalMark | undefined {
+    if (!this.mark && !this.#hasSoughtMark) {
+      const written = this.lines.filter((line) => this.#storedNumber(line, this.kind.summed) === undefined);
+      this.mark = markShownBy(
+        written.map((line) => this.cell(line, this.kind.summed)),
+        this.unit,
+      );
+      this.#hasSoughtMark = true;
+    }
+    return this.mark;
+  }
+
   isRow(line: SheetLine): boolean {
     return this.kind.key.form.test(this.cell(line, this.kind.key.column));
   }
@@ -136,14 +188,14 @@ class Body<Name extends string> {
     if (line.cells.length === named.length && line.cells.every((cell, place) => cell === named[place])) return false;
     if (this.separator) this.#checkCuts(line, this.separator);
     const summed = this.cell(line, this.kind.summed);
-    const amount = summed ? wholeNumberIn(summed, this.kind.summed) : undefined;
+    const amount = summed ? this.rowOf(line).amountOrZero(this.kind.summed) : undefined;
     if (!this.#isTotal(line)) {
       this.#sum += amount ?? 0n;
       return true;
     }
     demand(
       [undefined, this.#sum, this.#sum - this.#sumAtLastTotal].includes(amount),
-      `the total is ${amount}, but the rows above it add up to ${this.#sum}`,
+      `the total is ${this.unit.plain(amount ?? 0n)}, but the rows above it add up to ${this.unit.plain(this.#sum)}`,
     );
     this.#sumAtLastTotal = this.#sum;
     return false;
@@ -170,7 +222,7 @@ class Body<Name extends string> {
     this.#isRagged ||= cells.length !== named.length;
     const place = this.#places.get(this.kind.summed) ?? -1;
     const [before = "", after = ""] = cells.slice(place);
-    if (separator === "," && /^\d{1,3}(\.\d+)?$/.test(after) && /^\d+$/.test(before)) {
+    if (separator === "," && /^\d{1,3}(\.\d+)?[)\p{Sc}\p{Zs}]*$/u.test(after) && /^\D*\d+(\.\d{3})*$/.test(before)) {
       this.#lineOfSplitNumber ??= line;
       this.#isRagged ||= !named[place + 1] || after.startsWith("000");
     }

@@ -146,10 +146,13 @@ final class FoundingCommands {
                             required = true,
                             paramLabel = "FOLDER",
                             description = "The founders' shared folder.")
-                    Path shared)
+                    Path shared,
+            @Mixin SheetOptions saved)
             throws IOException {
         var own = new Contribution(home.wallet().path(), ownSeat(home.wallet()).id());
-        home.say(shared + " has your " + own.share(sheets, new SharedFolder(shared)) + ", without the members' names.");
+        var folder = new SharedFolder(shared);
+        home.say(shared + " has your " + own.share(sheets, saved.in(folder.unit()), folder)
+                + ", without the members' names.");
     }
 
     @Command(

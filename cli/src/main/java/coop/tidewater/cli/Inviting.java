@@ -53,7 +53,7 @@ record Inviting(Home home, Session session, Wallet.Key steward, String name, Dur
         Files.deleteIfExists(ticketFile);
         outbox.folder().remove(action);
         if (opened.isEmpty()) {
-            throw new CommandException("no account was opened. " + Words.of(fate));
+            throw new CommandException("no account was opened. " + Words.of(fate, session.unit()));
         }
     }
 

@@ -4,6 +4,7 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.tree.Sort;
@@ -48,11 +49,12 @@ final class ListCommands {
             @Mixin Online online,
             @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account)
             throws IOException {
+        Unit unit = online.unit();
         show(
                 online,
                 Sorts.TENANTS,
                 online.home().wallet().account(account),
-                rents -> rents.stream().map(ListCommands::describe).collect(Collectors.joining(";")));
+                rents -> rents.stream().map(rent -> describe(rent, unit)).collect(Collectors.joining(";")));
     }
 
     @Command(
@@ -69,11 +71,11 @@ final class ListCommands {
                 office -> " " + office.name().toLowerCase(Locale.ROOT));
     }
 
-    private static String describe(Tenancy rent) {
+    private static String describe(Tenancy rent, Unit unit) {
         return " \"%s\", %s a month, next for %s%s"
                 .formatted(
                         Words.harmless(rent.name()),
-                        Words.credits(rent.amount()),
+                        unit.format(rent.amount()),
                         Months.named(rent.nextMonth()),
                         rent.held() ? ", held" : "");
     }

@@ -47,7 +47,7 @@ final class MandateCommands {
             @Mixin Voting voting,
             @Parameters(paramLabel = "NAME", description = "Such as Rent.") String name,
             @Parameters(paramLabel = "ACCOUNT") String recipient,
-            @Parameters(paramLabel = "CREDITS") long amount,
+            @Parameters(paramLabel = "AMOUNT") String amount,
             @Option(names = "--from", paramLabel = "YYYY-MM", description = "The first month (default: this one).")
                     @Nullable
                     YearMonth from)
@@ -58,7 +58,7 @@ final class MandateCommands {
                 senderOf(voting, session),
                 normal,
                 payee,
-                amount,
+                session.unit().parse(amount),
                 Months.number(firstMonth(voting, Optional.ofNullable(from), normal, payee, session)))));
     }
 
@@ -103,9 +103,13 @@ final class MandateCommands {
     @Command(
             name = "run",
             description = "As an officer, approve a file of payments. The treasury then sends it with 'commons pay'.")
-    void run(@Mixin Voting voting, @Parameters(paramLabel = "FILE.csv") Path file, @Mixin RunOptions options)
+    void run(
+            @Mixin Voting voting,
+            @Parameters(paramLabel = "FILE.csv") Path file,
+            @Mixin RunOptions options,
+            @Mixin SheetOptions saved)
             throws IOException {
-        Sheet sheet = Sheet.ofPayments(file);
+        Sheet sheet = Sheet.ofPayments(file, saved.in(voting.acting().unit()));
         PaymentRun asked = sheet.asRun(options.wishFor(sheet).name());
         long credits =
                 asked.rows().stream().mapToLong(Operation.Transfer::amount).reduce(0, Math::addExact);
@@ -134,11 +138,14 @@ final class MandateCommands {
             @Mixin Voting voting,
             @Parameters(paramLabel = "NAME", description = "Such as Supplies.") String name,
             @Parameters(paramLabel = "ACCOUNT") String bookkeeper,
-            @Parameters(paramLabel = "CREDITS") long credits)
+            @Parameters(paramLabel = "AMOUNT") String amount)
             throws IOException {
         long account = voting.acting().wallet().account(bookkeeper);
-        voting.vote(session -> new Motion.Grant(
-                new Mandate.Allowance(senderOf(voting, session), PaymentRun.normalised(name), account, credits)));
+        voting.vote(session -> new Motion.Grant(new Mandate.Allowance(
+                senderOf(voting, session),
+                PaymentRun.normalised(name),
+                account,
+                session.unit().parse(amount))));
     }
 
     @Command(

@@ -71,7 +71,7 @@ final class MemberCommands {
                     .say(AccountName.of(number) + " is a " + (card.steward() ? "steward" : "member") + " of co-op "
                             + card.coop() + " (proved at " + session.asOf() + ").");
             try {
-                AccessWords.linesOf(session.access(number))
+                AccessWords.linesOf(session.access(number), session.unit())
                         .forEach(line -> online.home().say("  " + line));
             } catch (CompletionException noGuardian) {
                 card.accessAt(session.lastReadMillis())
@@ -83,10 +83,10 @@ final class MemberCommands {
         private void showAll(Session session, long number) {
             Home home = online.home();
             Account found = session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
-            home.say(AccountName.of(number) + " has " + Words.credits(found.balance()) + " (proved at " + session.asOf()
-                    + ").");
+            home.say(AccountName.of(number) + " has " + session.unit().format(found.balance()) + " (proved at "
+                    + session.asOf() + ").");
             home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop());
-            AccessWords.linesOf(found.accessAt(session.client().clock().newestBlockMillis()))
+            AccessWords.linesOf(found.accessAt(session.client().clock().newestBlockMillis()), session.unit())
                     .forEach(line -> home.say("  " + line));
             if (found.frozen()) {
                 home.say("  frozen: it can be paid, but cannot act");
@@ -124,8 +124,12 @@ final class MemberCommands {
                 })
         private String recipient;
 
-        @Parameters(index = "1", arity = "0..1", paramLabel = "CREDITS", description = "A whole number.")
-        private @Nullable Long amount;
+        @Parameters(
+                index = "1",
+                arity = "0..1",
+                paramLabel = "AMOUNT",
+                description = "Such as 25, or 1801.50 if the network has decimals.")
+        private @Nullable String amount;
 
         @Option(
                 names = "--reference",
@@ -139,6 +143,9 @@ final class MemberCommands {
         @Mixin
         private TreasuryOption treasury;
 
+        @Mixin
+        private SheetOptions saved;
+
         @Override
         public void perform() throws IOException, InterruptedException {
             if (amount == null && treasury.isGiven()) {
@@ -146,18 +153,21 @@ final class MemberCommands {
                         "--from is for a single payment. Officers approve a file with 'commons mandate run'");
             }
             if (Sheet.isNamedBy(recipient) != (amount == null)) {
-                throw new CommandException("name either an account and the credits, or only a .csv or .xlsx file");
+                throw new CommandException("name either an account and an amount, or only a .csv or .xlsx file");
             }
             if (amount == null) {
                 if (!reference.isEmpty()) {
                     throw new CommandException(
                             "a row's reference is in the file's column of that name, or else is the run's name");
                 }
-                acting.perform(Sheet.ofPayments(Path.of(recipient)), run);
+                acting.perform(Sheet.ofPayments(Path.of(recipient), saved.in(acting.unit())), run);
             } else {
                 run.requireNone();
-                var transfer = new Operation.Transfer(acting.wallet().account(recipient), amount, reference);
-                acting.perform(session -> treasury.applyTo(transfer, acting.wallet(), session));
+                long payee = acting.wallet().account(recipient);
+                acting.perform(session -> treasury.applyTo(
+                        new Operation.Transfer(payee, session.unit().parse(amount), reference),
+                        acting.wallet(),
+                        session));
             }
         }
     }
@@ -232,7 +242,10 @@ final class MemberCommands {
                 CertifiedHeader block = whole.receipt().block();
                 return "%s\nIt is in block %d of %s, which %d of %d nodes signed. Only a rescue of the network can have undone that."
                         .formatted(
-                                Words.of(whole.transaction(), whole.receipt()),
+                                Words.of(
+                                        whole.transaction(),
+                                        whole.receipt(),
+                                        whole.lineage().genesis().unit()),
                                 block.header().height(),
                                 Words.time(block.header().timeMillis()),
                                 block.certificate().signers().cardinality(),

@@ -4,6 +4,7 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Patience;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,6 +54,13 @@ final class Online {
     /** An old answer can make an action fail, but not do harm, and a wrong clock must not keep a member from paying. */
     Session openToSign(Patience patience) throws IOException {
         return open(patience, true);
+    }
+
+    /** The wallet knows it once any command has had an answer. */
+    Unit unit() throws IOException {
+        try (Session session = open()) {
+            return session.unit();
+        }
     }
 
     Wallet.Network network() throws IOException {

@@ -9,6 +9,7 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
@@ -47,19 +48,19 @@ final class ReceiptCommand implements Task {
             for (RunFolder folder : folders) {
                 folder.forgetGivenUp(client);
             }
-            Optional<ReceiptFile> ofRow = paymentIn(folders).flatMap(payment -> fetch(client, payment));
+            Optional<ReceiptFile> ofRow = paymentIn(folders, session.unit()).flatMap(payment -> fetch(client, payment));
             ReceiptFile file = ofRow.isPresent() ? ofRow.get() : fromLog(client, folders);
             file.verify(client.verifier().network());
             WholeFile.publish(out, file.bytes());
             online.home()
-                    .say(Words.of(file.transaction(), file.receipt()) + "\nThe receipt is verified, and saved in "
-                            + out);
+                    .say(Words.of(file.transaction(), file.receipt(), session.unit())
+                            + "\nThe receipt is verified, and saved in " + out);
         }
     }
 
-    private Optional<Payment> paymentIn(List<RunFolder> folders) throws IOException {
+    private Optional<Payment> paymentIn(List<RunFolder> folders, Unit unit) throws IOException {
         for (RunFolder folder : folders) {
-            Optional<Payment> payment = folder.paymentAt(position);
+            Optional<Payment> payment = folder.paymentAt(position, unit);
             if (payment.isPresent()) {
                 return payment;
             }

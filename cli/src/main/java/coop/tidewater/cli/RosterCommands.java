@@ -50,7 +50,7 @@ final class RosterCommands {
             Governance governance = session.governance();
             Roster roster = governance.roster();
             home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes, under version " + roster.version()
-                    + " of the protocol. There are " + Words.credits(governance.supply()) + ". (Proved at "
+                    + " of the protocol. There are " + session.unit().format(governance.supply()) + ". (Proved at "
                     + session.asOf() + ".)");
             roster.seats()
                     .forEach(seat -> home.say("  " + Words.of(seat)
@@ -112,9 +112,10 @@ final class RosterCommands {
     void issue(
             @Mixin Acting acting,
             @Parameters(paramLabel = "ACCOUNT") String account,
-            @Parameters(paramLabel = "CREDITS") long amount)
+            @Parameters(paramLabel = "AMOUNT") String amount)
             throws IOException {
-        acting.perform(new Operation.Propose(new Change.Issue(acting.wallet().account(account), amount)));
+        acting.perform(session -> new Operation.Propose(new Change.Issue(
+                acting.wallet().account(account), session.unit().parse(amount))));
     }
 
     @Command(name = "budget", description = "Propose a new budget for a co-op. 'status --coop' shows its present one.")

@@ -71,7 +71,7 @@ final class Sending {
     void keep(Session session, Transaction transaction, Receipt receipt, @Nullable Path namedFile) throws IOException {
         Home home = online.home();
         session.keepPosition();
-        home.say(Words.of(transaction, receipt));
+        home.say(Words.of(transaction, receipt, session.unit()));
         Path file = Objects.requireNonNullElse(
                 namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
         WholeFile.publish(file, session.client().fileOf(transaction, receipt).bytes());

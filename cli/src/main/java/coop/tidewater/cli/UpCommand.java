@@ -4,6 +4,7 @@ import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.demo.LocalMove;
 import coop.tidewater.cli.demo.NodeProcesses;
 import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
@@ -13,6 +14,7 @@ import coop.tidewater.client.Endpoint;
 import coop.tidewater.node.archive.RunningArchive;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Unit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,6 +62,15 @@ final class UpCommand implements Task {
             description = "Show each account only to those who may read it, as a real network does.")
     private boolean isPrivate;
 
+    @Option(
+            names = "--unit",
+            paramLabel = "NAME",
+            description = "What a new network counts in, such as EUR or hour/hours (default: credits).")
+    private @Nullable String unitNames;
+
+    @Option(names = "--decimals", paramLabel = "N", description = "How many its amounts have, from 0 to 6.")
+    private @Nullable Integer decimals;
+
     @Override
     public void perform() throws IOException, InterruptedException {
         var demo = new DemoNetwork(
@@ -98,7 +109,11 @@ final class UpCommand implements Task {
             throw new CommandException("--nodes is from " + MIN_NODES + " to " + MAX_NODES);
         }
         Ports ports = Ports.claim(port, count);
-        return demo.found(ports, Optional.of(ports.spare()));
+        return demo.found(ports, Optional.of(ports.spare()), unit());
+    }
+
+    private Unit unit() {
+        return SharedFolder.unitOf(Optional.ofNullable(unitNames), Optional.ofNullable(decimals));
     }
 
     private List<NodeFolder> resume(DemoNetwork demo, Genesis genesis) throws IOException {
@@ -106,6 +121,10 @@ final class UpCommand implements Task {
         if (nodes != null && nodes != count) {
             throw new CommandException(home.wallet().path() + " holds a network of " + count
                     + " nodes; delete it, or choose another --dir");
+        }
+        if ((unitNames != null || decimals != null) && !unit().equals(genesis.unit())) {
+            throw new CommandException(home.wallet().path() + " holds a network that counts in steps of "
+                    + genesis.unit().format(1) + "; choose another --dir");
         }
         List<NodeFolder> folders = demo.resume(genesis, Ports.claim(port, count));
         var move = new LocalMove(home.wallet().path(), folders);

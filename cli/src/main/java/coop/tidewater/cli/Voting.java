@@ -50,11 +50,12 @@ final class Voting {
                         acting.key().secret().publicKey(),
                         vote.apply(session));
                 acting.home().say("Nothing was sent.");
-                AccessWords.linesOf(forecast).forEach(line -> acting.home().say("  " + line));
+                AccessWords.linesOf(forecast, session.unit())
+                        .forEach(line -> acting.home().say("  " + line));
             }
         } else if (acting.perform(vote::apply).isPresent()) {
             try (Session session = acting.open()) {
-                AccessWords.linesOf(session.access(ward()))
+                AccessWords.linesOf(session.access(ward()), session.unit())
                         .forEach(line -> acting.home().say("  " + line));
             } catch (CompletionException e) {
                 acting.home()

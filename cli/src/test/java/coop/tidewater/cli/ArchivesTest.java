@@ -30,6 +30,7 @@ import coop.tidewater.node.archive.S3Store;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -86,7 +87,7 @@ class ArchivesTest {
         wallet = new Wallet(folder.resolve("net"));
         ports = Terminal.freePorts(4);
         listed = ports.spare();
-        homes.addAll(new DemoNetwork(wallet, Duration.ZERO).found(ports, Optional.of(listed)));
+        homes.addAll(new DemoNetwork(wallet, Duration.ZERO).found(ports, Optional.of(listed), Unit.CREDITS));
         for (NodeFolder home : homes) {
             Files.writeString(home.configFile(), "\nhistory = 0 MB\nsnapshot-blocks = 4\n", StandardOpenOption.APPEND);
             nodes.add(Node.start(NodeConfig.read(home.configFile()), false));

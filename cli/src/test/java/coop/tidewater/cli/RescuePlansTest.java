@@ -719,7 +719,7 @@ class RescuePlansTest {
         for (int tries = 0; tries < 200; tries++) {
             byte[] spoiled = Arrays.copyOf(whole, dice.nextBoolean() ? whole.length : 1 + dice.nextInt(whole.length));
             spoiled[dice.nextInt(spoiled.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
-            assertThatThrownBy(() -> GivenUpBlocks.read(new ByteArrayInputStream(spoiled), network, _ -> {}))
+            assertThatThrownBy(() -> GivenUpBlocks.read(new ByteArrayInputStream(spoiled), network, (_, _) -> {}))
                     .isInstanceOfAny(MalformedException.class, UnprovedException.class);
         }
     }

@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.cli.sheet.Dialect;
 import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.Wallet;
@@ -10,6 +11,7 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.RunPayer;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -58,7 +60,9 @@ class RunsTest {
         try (var client = LedgerClient.of(known.id(), known.nodes(), Patience.STANDARD)) {
             Member alice =
                     client.member(0, network.wallet().key("alice").secret()).join();
-            Operation batch = Sheet.ofPayments(file).asRun("May").batch(0);
+            Operation batch = Sheet.ofPayments(file, Dialect.of(Unit.CREDITS))
+                    .asRun("May")
+                    .batch(0);
             assertThat(client.submit(alice.sign(batch)).join().outcome().succeeded())
                     .isTrue();
         }
@@ -119,7 +123,7 @@ class RunsTest {
                     client,
                     0,
                     network.wallet().key("alice").secret(),
-                    Sheet.ofPayments(file).asRun("May"));
+                    Sheet.ofPayments(file, Dialect.of(Unit.CREDITS)).asRun("May"));
             assertThat(payer.pay(new RunPayer.Listener() {})).isTrue();
             assertThat(payer.pay(new RunPayer.Listener() {})).isFalse();
         }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import coop.tidewater.cli.sheet.Dialect;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.protocol.DecimalMark;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Payment;
@@ -50,10 +53,10 @@ class SheetCasesTest {
         return cases.stream()
                 .map(sheet -> dynamicTest(sheet.get("name").asString(), () -> {
                     if (sheet.has("rows")) {
-                        assertThat(read(bytesOf(sheet)))
+                        assertThat(read(bytesOf(sheet), sheet))
                                 .isEqualTo(sheet.get("rows").asString());
                     } else {
-                        assertThatThrownBy(() -> read(bytesOf(sheet)), "%s", sheet)
+                        assertThatThrownBy(() -> read(bytesOf(sheet), sheet), "%s", sheet)
                                 .isInstanceOf(CommandException.class)
                                 .hasMessageContaining(sheet.get("refusal").asString());
                     }
@@ -67,13 +70,14 @@ class SheetCasesTest {
         int rounds = Integer.getInteger("sheet.rounds", 3_000);
         int refused = 0;
         for (int round = 0; round < rounds; round++) {
-            byte[] bytes = bytesOf(cases.get(dice.nextInt(cases.size())));
+            JsonNode sheet = cases.get(dice.nextInt(cases.size()));
+            byte[] bytes = bytesOf(sheet);
             for (int slips = dice.nextInt(1, 4); slips > 0; slips--) {
                 bytes[dice.nextInt(bytes.length)] =
                         dice.nextBoolean() ? likely[dice.nextInt(likely.length)] : (byte) dice.nextInt();
             }
             try {
-                assertThat(read(bytes)).isNotEmpty();
+                assertThat(read(bytes, sheet)).isNotEmpty();
             } catch (CommandException _) {
                 refused++;
             }
@@ -105,8 +109,14 @@ class SheetCasesTest {
                         .getBytes(Charset.forName(sheet.path("encoding").asString("utf-8")));
     }
 
-    private String read(byte[] bytes) throws IOException {
-        return Sheet.ofPayments(Files.write(file, bytes)).asRun("run").rows().stream()
+    private String read(byte[] bytes, JsonNode sheet) throws IOException {
+        var dialect = new Dialect(
+                sheet.has("decimals") ? Unit.named("EUR", sheet.get("decimals").asInt()) : Unit.CREDITS,
+                Charset.forName(sheet.path("told").path("encoding").asString("utf-8")),
+                sheet.path("told")
+                        .optional("decimalMark")
+                        .map(mark -> mark.asString().equals(".") ? DecimalMark.POINT : DecimalMark.COMMA));
+        return Sheet.ofPayments(Files.write(file, bytes), dialect).asRun("run").rows().stream()
                 .map(row -> (row.recipient() + ": " + row.amount() + " " + row.reference()).strip())
                 .collect(Collectors.joining(", "));
     }

@@ -106,7 +106,7 @@ class SheetsTest {
                 StandardCharsets.ISO_8859_1);
         List.of("de", "tabs", "old").forEach(name -> network.succeeds("pay @" + name + ".csv --as alice"));
 
-        assertThat(refusalOf("account;credits\n1-95;2,50\n1-95;1.000\n1-95,5"))
+        assertThat(refusalOf("account;credits\n1-95;2,50\n1-95;1.00.0\n1-95,5"))
                 .contains("line 2:", "line 3:", "line 4:");
         assertThat(network.succeeds("balance bob")).contains("1,321 credits");
     }

@@ -5,6 +5,7 @@ import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The network of {@code commons up} inside the test's own process, and the commands to use it. */
@@ -39,10 +41,15 @@ final class SmallNetwork implements AutoCloseable {
     }
 
     SmallNetwork(Path folder, boolean isPrivate) throws IOException {
+        this(folder, isPrivate, Unit.CREDITS);
+    }
+
+    SmallNetwork(Path folder, boolean isPrivate, Unit unit) throws IOException {
         this.isPrivate = isPrivate;
         this.folder = folder;
         this.terminal = new Terminal(folder);
-        List<NodeFolder> all = new DemoNetwork(wallet(), Duration.ZERO, isPrivate).found(Terminal.freePorts(4));
+        List<NodeFolder> all = new DemoNetwork(wallet(), Duration.ZERO, isPrivate)
+                .found(Terminal.freePorts(4), Optional.empty(), unit);
         this.files = all.getFirst();
         all.forEach(each -> nodes.add(Node.start(NodeConfig.read(each.configFile()), false)));
         succeeds("balance bob --timeout 120 --node " + config().api());

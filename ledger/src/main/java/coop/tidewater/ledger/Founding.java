@@ -11,6 +11,7 @@ import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Leaves;
 import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
@@ -64,6 +65,7 @@ public final class Founding implements AutoCloseable {
     private long supply;
 
     private Archives archives = Archives.NONE;
+    private Unit unit = Unit.CREDITS;
 
     private Founding(Consumer<Run> sink, Executor workers, long timeMillis) {
         this.sink = sink;
@@ -120,6 +122,10 @@ public final class Founding implements AutoCloseable {
     /** Otherwise none is listed, and three are required. */
     public void setArchives(Archives founded) {
         archives = founded;
+    }
+
+    public void setUnit(Unit founded) {
+        unit = founded;
     }
 
     /** The co-ops, as they would be founded with what has been added so far. */
@@ -210,7 +216,7 @@ public final class Founding implements AutoCloseable {
                 write(Table.RUNS, isOfVersion1 ? 0 : 1, only -> Version1Run.MOVED.bytes()));
         trees.flush();
         var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.Extent.EMPTY), 0);
-        var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root());
+        var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root(), unit);
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;
     }

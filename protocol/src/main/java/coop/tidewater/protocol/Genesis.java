@@ -17,6 +17,9 @@ public final class Genesis {
 
     private static final String DOMAIN = "commons/genesis/1";
 
+    private static final int SUSPENDS = 1;
+    private static final int NAMES_A_UNIT = 2;
+
     /**
      * When nodes that are proved to have lied leave the roster. They leave in batches, because each batch ends an epoch.
      *
@@ -34,9 +37,15 @@ public final class Genesis {
     private final long timeMillis;
     private final Discipline discipline;
     private final Hash stateRoot;
+    private final Unit unit;
     private final Hash hash;
 
     public Genesis(String name, Roster roster, long timeMillis, Discipline discipline, Hash stateRoot) {
+        this(name, roster, timeMillis, discipline, stateRoot, Unit.CREDITS);
+    }
+
+    public Genesis(String name, Roster roster, long timeMillis, Discipline discipline, Hash stateRoot, Unit unit) {
+        require(roster.version() > Version.FIRST || unit.equals(Unit.CREDITS), "version 1 has only whole credits");
         require(name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES, "a network's name is too long");
         require(roster.epoch() == 0, "the first roster is not that of epoch 0");
         this.name = name;
@@ -44,6 +53,7 @@ public final class Genesis {
         this.timeMillis = timeMillis;
         this.discipline = discipline;
         this.stateRoot = stateRoot;
+        this.unit = unit;
         var out = new Encoder().text(DOMAIN);
         encode(out);
         this.hash = Hash.of(out);
@@ -74,6 +84,10 @@ public final class Genesis {
         return stateRoot;
     }
 
+    public Unit unit() {
+        return unit;
+    }
+
     /** The genesis as the block at height 0, which needs no certificate. */
     public BlockHeader header() {
         return new BlockHeader(
@@ -102,19 +116,34 @@ public final class Genesis {
     }
 
     public static Genesis decode(Decoder in) {
-        return new Genesis(
-                in.text(MAX_NAME_BYTES),
-                Roster.decode(in),
-                in.varint(),
-                new Discipline(in.flag(), in.varint(), in.varint()),
-                Hash.decode(in));
+        String name = in.text(MAX_NAME_BYTES);
+        Roster roster = Roster.decode(in);
+        long timeMillis = in.varint();
+        int flags = in.varint(SUSPENDS | NAMES_A_UNIT);
+        var discipline = new Discipline((flags & SUSPENDS) != 0, in.varint(), in.varint());
+        var genesis = new Genesis(
+                name,
+                roster,
+                timeMillis,
+                discipline,
+                Hash.decode(in),
+                (flags & NAMES_A_UNIT) != 0 ? Unit.decode(in) : Unit.CREDITS);
+        require(flags == genesis.flags(), "whole credits are not named");
+        return genesis;
+    }
+
+    private int flags() {
+        return (discipline.suspends() ? SUSPENDS : 0) | (unit.equals(Unit.CREDITS) ? 0 : NAMES_A_UNIT);
     }
 
     public void encode(Encoder out) {
         roster.encode(out.text(name));
         out.varint(timeMillis);
-        out.flag(discipline.suspends()).varint(discipline.gatherMillis()).varint(discipline.intervalMillis());
+        out.varint(flags()).varint(discipline.gatherMillis()).varint(discipline.intervalMillis());
         stateRoot.encode(out);
+        if (!unit.equals(Unit.CREDITS)) {
+            unit.encode(out);
+        }
     }
 
     @Override

@@ -14,6 +14,7 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
@@ -38,7 +39,7 @@ import java.util.stream.Stream;
 public final class DemoNetwork {
     public static final List<String> MEMBERS = List.of("alice", "bob", "carol", "steward");
 
-    private static final long FOUNDING_CREDITS = 1000;
+    private static final String FOUNDING_BALANCE = "1000";
     private static final int COOP = 0;
 
     /** Seldom, so that the positions which a visitor sees are those of their own actions. */
@@ -78,11 +79,11 @@ public final class DemoNetwork {
     }
 
     public List<NodeFolder> found(Ports ports) throws IOException {
-        return found(ports, Optional.empty());
+        return found(ports, Optional.empty(), Unit.CREDITS);
     }
 
     /** @param archive the address of its one archive, which is then enough */
-    public List<NodeFolder> found(Ports ports, Optional<Address> archive) throws IOException {
+    public List<NodeFolder> found(Ports ports, Optional<Address> archive, Unit unit) throws IOException {
         List<NodeKeys> keys =
                 Stream.generate(NodeKeys::generate).limit(ports.count()).toList();
         var seats = new ArrayList<Seat>();
@@ -90,7 +91,7 @@ public final class DemoNetwork {
             PublicKey operator = wallet.newKey("operator" + id).secret().publicKey();
             seats.add(keys.get(id).seat(id, operator, ports.peers().get(id)));
         }
-        Genesis genesis = foundState(new Roster(0, seats), archive);
+        Genesis genesis = foundState(new Roster(0, seats), archive, unit);
         var nodes = new ArrayList<NodeFolder>();
         for (int id = 0; id < ports.count(); id++) {
             nodes.add(folder.found(
@@ -114,17 +115,18 @@ public final class DemoNetwork {
         return settings;
     }
 
-    private Genesis foundState(Roster roster, Optional<Address> archive) throws IOException {
+    private Genesis foundState(Roster roster, Optional<Address> archive, Unit unit) throws IOException {
         try (Founding founding =
                 Founding.inFolder(folder.foundingState(), System.currentTimeMillis() + clockOffset.toMillis())) {
+            founding.setUnit(unit);
             long square = founding.addSpace("Town square", true);
             for (String name : MEMBERS) {
                 Wallet.Key key = wallet.newKey(name);
                 boolean steward = name.equals("steward");
                 long account = founding.addAccount(
                         steward
-                                ? Account.steward(key.secret().publicKey(), COOP, FOUNDING_CREDITS)
-                                : Account.member(key.secret().publicKey(), COOP, FOUNDING_CREDITS));
+                                ? Account.steward(key.secret().publicKey(), COOP, unit.parse(FOUNDING_BALANCE))
+                                : Account.member(key.secret().publicKey(), COOP, unit.parse(FOUNDING_BALANCE)));
                 founding.grant(account, square, steward ? Role.ADMIN : Role.MEMBER);
                 wallet.link(key, account);
             }

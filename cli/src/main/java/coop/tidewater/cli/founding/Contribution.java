@@ -4,8 +4,10 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.founding.FoundingSheet.Subject;
 import coop.tidewater.cli.sheet.Column;
+import coop.tidewater.cli.sheet.Dialect;
 import coop.tidewater.cli.sheet.StatementFormat;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Role;
@@ -46,7 +48,7 @@ public record Contribution(Path home, int coop) {
     }
 
     /** Replaces what the co-op has contributed before, and says what it has shared. Nothing is written unless all is in order. */
-    public String share(Path source, SharedFolder shared) throws IOException {
+    public String share(Path source, Dialect dialect, SharedFolder shared) throws IOException {
         require(
                 !source.toRealPath().startsWith(shared.path().toRealPath()),
                 "keep the sheets that have names outside the shared folder");
@@ -54,10 +56,13 @@ public record Contribution(Path home, int coop) {
         require(
                 sheets.stream().anyMatch(sheet -> sheet.subject() == Subject.MEMBERS),
                 source + " holds no members.csv or members.xlsx");
-        var nameless = new Nameless();
+        var nameless = new Nameless(dialect.unit());
         var register = new Register<>(nameless);
         for (FoundingSheet sheet : sheets) {
-            register.read(new FoundingSheet(sheet.subject(), OptionalInt.of(coop), sheet.file()), "nothing was shared");
+            register.read(
+                    new FoundingSheet(sheet.subject(), OptionalInt.of(coop), sheet.file()),
+                    dialect,
+                    "nothing was shared");
         }
         // A register's own order, by the alphabet or by age, would tell who is who.
         nameless.rowsOf(Subject.MEMBERS).sort(Comparator.comparing(List::getFirst));
@@ -125,6 +130,11 @@ public record Contribution(Path home, int coop) {
 
         private final Map<Subject, List<List<String>>> rows = new EnumMap<>(Subject.class);
         private final List<List<String>> names = new ArrayList<>();
+        private final Unit unit;
+
+        Nameless(Unit unit) {
+            this.unit = unit;
+        }
 
         List<List<String>> rowsOf(Subject subject) {
             return rows.computeIfAbsent(subject, _ -> new ArrayList<>());
@@ -145,7 +155,7 @@ public record Contribution(Path home, int coop) {
                             label,
                             Integer.toString(coop),
                             code,
-                            Long.toString(person.credits()),
+                            unit.plain(person.credits()),
                             person.isSteward() ? "yes" : "no"));
             names.add(List.of(code, StatementFormat.inert(person.name())));
             return label;

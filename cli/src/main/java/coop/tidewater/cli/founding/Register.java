@@ -3,9 +3,11 @@ package coop.tidewater.cli.founding;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.sheet.Column;
+import coop.tidewater.cli.sheet.Dialect;
 import coop.tidewater.cli.sheet.SheetKind;
 import coop.tidewater.cli.sheet.SheetReader;
 import coop.tidewater.cli.sheet.SheetRow;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Role;
@@ -65,8 +67,11 @@ final class Register<M> {
     }
 
     /** @param consequence begins the error, if anything is wrong */
-    void read(FoundingSheet sheet, String consequence) throws IOException {
-        new SheetReader(sheet.file(), kindOf(sheet.subject()), consequence).forEachRow(row -> {
+    void read(FoundingSheet sheet, Dialect dialect, String consequence) throws IOException {
+        Dialect counting = sheet.subject() == FoundingSheet.Subject.COOPS
+                ? new Dialect(Unit.named(SIZE.name(), 0), dialect.encoding(), dialect.mark())
+                : dialect;
+        new SheetReader(sheet.file(), kindOf(sheet.subject()), counting, consequence).forEachRow(row -> {
             switch (sheet.subject()) {
                 case COOPS -> entries.weigh(smallNumber(row, COOP, 0), smallNumber(row, SIZE, 1));
                 case MEMBERS -> addMember(row, sheet.coop());
@@ -101,7 +106,8 @@ final class Register<M> {
                 coop == contributor.orElse(coop),
                 "a co-op contributes only its own members, and this one is of co-op " + coop);
         NewKey key = row.code(CODE);
-        long credits = row.text(CREDITS).isEmpty() ? 0 : row.wholeNumber(CREDITS);
+        long credits = row.amountOrZero(CREDITS);
+        require(credits >= 0, "an opening balance is not negative");
         M member = entries.addMember(new Person(row.text(MEMBER), coop, key, credits, row.isYes(STEWARD)));
         require(byKey.put(key.key(), member) == null, "an earlier row has the same key");
         String name = composed(row.text(MEMBER));

@@ -9,6 +9,7 @@ import coop.tidewater.ledger.Founding;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -64,10 +66,11 @@ public record SharedFolder(Path path) {
 
     /** Writes the founding state, in the place of what an earlier try has left. */
     public Genesis found(Roster roster, NetworkFolder out, Contribution own, Home home) throws IOException {
-        var settings = new Settings(path.resolve("network.conf"));
+        var settings = new Settings(settingsFile());
         String name = settings.required("name", text -> text);
         Instant time = settings.required("time", SharedFolder::pastTime);
         int version = settings.optional("version", Integer::valueOf).orElse(Version.oldest());
+        Unit unit = unitIn(settings);
         settings.rejectUnread();
         require(
                 version >= Version.oldest() && version <= Version.newest(),
@@ -88,7 +91,8 @@ public record SharedFolder(Path path) {
         }
         Files.createDirectories(out.path());
         try (Founding founding = Founding.inFolder(out.foundingState(), time.toEpochMilli())) {
-            var imports = new Imports(roster, own.coop(), founding);
+            founding.setUnit(unit);
+            var imports = new Imports(roster, own.coop(), founding, unit);
             String imported = imports.addAll(sheets);
             Genesis genesis =
                     founding.finish(name, new Roster(0, version, roster.seats()), Genesis.Discipline.STANDARD);
@@ -101,6 +105,28 @@ public record SharedFolder(Path path) {
             }
             return genesis;
         }
+    }
+
+    /** Whole credits, as long as nobody has said otherwise. */
+    public Unit unit() {
+        return Files.exists(settingsFile()) ? unitIn(new Settings(settingsFile())) : Unit.CREDITS;
+    }
+
+    private Path settingsFile() {
+        return path.resolve("network.conf");
+    }
+
+    private static Unit unitIn(Settings settings) {
+        return unitOf(
+                settings.optional("unit", text -> text),
+                settings.optional("decimals", Settings.wholeNumber(0, Unit.MAX_DECIMALS)));
+    }
+
+    public static Unit unitOf(Optional<String> names, Optional<Integer> decimals) {
+        require(
+                names.isEmpty() || decimals.isPresent(),
+                "a unit needs its decimals too, if only 0: they can never be changed");
+        return Unit.named(names.orElse("credit/credits"), decimals.orElse(0));
     }
 
     private static Instant pastTime(String text) {

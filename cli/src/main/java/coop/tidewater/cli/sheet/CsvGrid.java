@@ -6,22 +6,24 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.SequenceReader;
 
 /** A text file whose cells are parted by this separator. It holds for the whole file, so no row is read in another way. */
-record CsvGrid(Path file, char separator) implements Grid {
+record CsvGrid(Path file, Charset encoding, char separator) implements Grid {
     /** The library takes the end of a file for the end of a quote. A last row of our own shows whether one was open. */
     private static final String END = "\uFFFF";
 
     /** Spreadsheets write a semicolon where the comma is the decimal mark, and a tab in their "Unicode text". */
-    static List<Grid> allOf(Path file) {
+    static List<Grid> allOf(Path file, Charset encoding) {
         return Stream.of(',', ';', '\t', '|')
-                .<Grid>map(separator -> new CsvGrid(file, separator))
+                .<Grid>map(separator -> new CsvGrid(file, encoding, separator))
                 .toList();
     }
 
@@ -31,7 +33,7 @@ record CsvGrid(Path file, char separator) implements Grid {
                 .fieldSeparator(separator)
                 // Or a later row's opening quote would close a stray one, and "70"0 would pay 700.
                 .acceptCharsAfterQuotes(false)
-                .ofCsvRecord(new SequenceReader(TextFile.open(file), new StringReader("\n" + END)))
+                .ofCsvRecord(new SequenceReader(TextFile.open(file, encoding), new StringReader("\n" + END)))
                 .stream();
         Iterator<CsvRecord> records = csv.iterator();
         return Stream.generate(() -> next(records))
@@ -44,7 +46,7 @@ record CsvGrid(Path file, char separator) implements Grid {
         try {
             CsvRecord record = records.next();
             if (!record.getFields().getLast().endsWith(END) || records.hasNext()) {
-                return Optional.of(new SheetLine(record.getStartingLineNumber(), record.getFields()));
+                return Optional.of(new SheetLine(record.getStartingLineNumber(), record.getFields(), Set.of()));
             }
             if (!record.getFields().equals(List.of(END))) {
                 throw new IllegalArgumentException(

@@ -3,6 +3,7 @@ package coop.tidewater.cli.sheet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Payment;
@@ -126,7 +127,7 @@ final class RunResults {
         WholeFile.write(file, text.toString());
     }
 
-    static Optional<Payment> paymentAt(long position, Path file, long payer, String run) throws IOException {
+    static Optional<Payment> paymentAt(long position, Unit unit, Path file, long payer, String run) throws IOException {
         try (CsvReader<NamedCsvRecord> csv = CsvReader.builder().ofNamedCsvRecord(file)) {
             return csv.stream()
                     .filter(row -> row.getField("position").equals(Long.toString(position))
@@ -136,18 +137,21 @@ final class RunResults {
                             run,
                             (int) row.getStartingLineNumber() - 2,
                             AccountName.parse(row.getField("account")),
-                            Long.parseLong(row.getField("credits")),
+                            unit.parse(row.getField("credits")),
                             row.findField("reference").orElse("").replaceAll("(^|;)'(?=[ \"]*[=+\\-@])", "$1")))
                     .findFirst();
         }
     }
 
-    private static List<String> cellsOf(Sheet.Row row, Result result) {
+    private List<String> cellsOf(Sheet.Row row, Result result) {
         var cells = new ArrayList<>(List.of(Long.toString(row.line())));
         cells.addAll(
                 switch (row.operation()) {
                     case Operation.Transfer transfer ->
-                        List.of(AccountName.inCell(transfer.recipient()), Long.toString(transfer.amount()), "");
+                        List.of(
+                                AccountName.inCell(transfer.recipient()),
+                                sheet.unit().plain(transfer.amount()),
+                                "");
                     case Operation.Enrol enrol ->
                         List.of(createdAccount(result), "", enrol.newKey().key().toString());
                     default -> throw new IllegalArgumentException("a sheet holds only payments and enrolments");

@@ -3,6 +3,7 @@ package coop.tidewater.cli.sheet;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Payment;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** A CSV file or a workbook in which each row asks for one operation. */
-public record Sheet(Path file, List<Row> rows) {
+public record Sheet(Path file, Unit unit, List<Row> rows) {
     private static final Column ACCOUNT = Column.required("account", "accountnumber", "accountno");
     private static final Column CREDITS = Column.required("credits", "amount", "amountcredits");
     private static final Column REFERENCE = Column.optional(
@@ -43,30 +44,32 @@ public record Sheet(Path file, List<Row> rows) {
         return argument.matches("(?is).*\\.(csv|tsv|txt|xls[xm]?|ods)");
     }
 
-    public static Sheet ofPayments(Path file) throws IOException {
+    public static Sheet ofPayments(Path file, Dialect dialect) throws IOException {
         return read(
                 file,
+                dialect,
                 SheetKind.of(ACCOUNT, CREDITS, REFERENCE)
                         .knownBy(ACCOUNT, SheetRow.ACCOUNT)
                         .summing(CREDITS),
                 row -> new Operation.Transfer(
                         row.account(ACCOUNT),
-                        row.wholeNumber(CREDITS),
+                        row.amount(CREDITS),
                         Payment.checkedReference(Normalizer.normalize(row.text(REFERENCE), Normalizer.Form.NFC))));
     }
 
     public static Sheet ofEnrolments(Path file) throws IOException {
         var seen = new HashSet<PublicKey>();
-        return read(file, SheetKind.of(CODE).knownBy(CODE, SheetRow.CODE), row -> {
+        return read(file, Dialect.of(Unit.CREDITS), SheetKind.of(CODE).knownBy(CODE, SheetRow.CODE), row -> {
             NewKey key = row.code(CODE);
             require(seen.add(key.key()), "an earlier row has the same key");
             return new Operation.Enrol(key);
         });
     }
 
-    private static Sheet read(Path file, SheetKind kind, Function<SheetRow, Operation> parse) throws IOException {
-        var sheet = new Sheet(file, new ArrayList<>());
-        new SheetReader(file, kind, "nothing was sent").forEachRow(row -> {
+    private static Sheet read(Path file, Dialect dialect, SheetKind kind, Function<SheetRow, Operation> parse)
+            throws IOException {
+        var sheet = new Sheet(file, dialect.unit(), new ArrayList<>());
+        new SheetReader(file, kind, dialect, "nothing was sent").forEachRow(row -> {
             require(sheet.rows.size() < RunId.MAX_ROWS, "a run has at most " + RunId.MAX_ROWS + " rows");
             sheet.rows.add(new Row(row.line(), parse.apply(row)));
         });

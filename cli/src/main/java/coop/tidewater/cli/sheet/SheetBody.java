@@ -2,6 +2,9 @@ package coop.tidewater.cli.sheet;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.DecimalMark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,20 +16,25 @@ import java.util.stream.Stream;
 /** Tells a sheet's rows from its titles and totals, and refuses a line that could be read in two ways. It is given the lines in order. */
 final class SheetBody {
     private static final Pattern TOTAL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum|summe|gesamt):?");
-    private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\d+");
-    private static final Pattern AFTER_A_COMMA = Pattern.compile("\\d{1,3}(\\.\\d+)?");
+    private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\D*\\d+(\\.\\d{3})*");
+    private static final Pattern AFTER_A_COMMA = Pattern.compile("\\d{1,3}(\\.\\d+)?[)\\p{Sc}\\p{Zs}]*");
 
     private final SheetKind kind;
     private final SheetLine header;
     private final Grid grid;
+    private final Dialect dialect;
     private final Map<String, Integer> places = new HashMap<>();
 
     private long sum;
     private long sumAtLastTotal;
     private boolean isRagged;
+    private boolean hasSoughtMark;
+    private Optional<DecimalMark> mark;
     private OptionalLong lineOfSplitNumber = OptionalLong.empty();
 
-    SheetBody(SheetKind kind, SheetLine header, Grid grid) {
+    SheetBody(SheetKind kind, SheetLine header, Grid grid, Dialect dialect) {
+        this.dialect = dialect;
+        this.mark = dialect.mark();
         this.kind = kind;
         this.header = header;
         this.grid = grid;
@@ -56,25 +64,41 @@ final class SheetBody {
         if (line.cells().equals(header.cells())) {
             return Optional.empty();
         }
-        var row = new SheetRow(line, places);
+        var row = new SheetRow(line, places, dialect.unit(), this::mark);
         if (grid instanceof CsvGrid csv) {
             checkCuts(line, csv.separator());
         }
         if (!isRow(line) && isTotal(line)) {
             kind.summed()
                     .filter(column -> !cell(line, column).isEmpty())
-                    .map(row::wholeNumber)
+                    .map(row::amountOrZero)
                     .ifPresent(total -> require(
                             total == sum || total == sum - sumAtLastTotal,
-                            "the total is " + total + ", but the rows above it add up to " + sum));
+                            "the total is " + dialect.unit().plain(total) + ", but the rows above it add up to "
+                                    + dialect.unit().plain(sum)));
             sumAtLastTotal = sum;
             return Optional.empty();
         }
-        sum += kind.summed()
-                .filter(column -> !cell(line, column).isEmpty())
-                .map(row::wholeNumber)
-                .orElse(0L);
+        sum += kind.summed().map(row::amountOrZero).orElse(0L);
         return Optional.of(row);
+    }
+
+    /** It takes a second pass over the file, which few need. */
+    private Optional<DecimalMark> mark() {
+        if (mark.isEmpty() && !hasSoughtMark && kind.summed().isPresent()) {
+            hasSoughtMark = true;
+            int place = places.getOrDefault(kind.summed().get().name(), -1);
+            try (Stream<SheetLine> lines = grid.lines()) {
+                mark = DecimalMark.shownBy(
+                        lines.filter(line -> line.number() > header.number()
+                                        && !line.ofNumbers().contains(place))
+                                .map(line -> line.cell(place)),
+                        dialect.unit());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return mark;
     }
 
     private boolean isRow(SheetLine line) {

@@ -1,19 +1,22 @@
 package coop.tidewater.cli.sheet;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * A row of a file, without the white space round its cells.
  *
  * @param number of its first line in a CSV file, or of its row in a worksheet
  * @param ofSeveralLines those cells that had a line break, if only at an end
+ * @param ofNumbers the places of a workbook's cells that hold a number, and not its text
  */
-record SheetLine(long number, List<String> cells, List<String> ofSeveralLines) {
-    SheetLine(long number, List<String> written) {
+record SheetLine(long number, List<String> cells, List<String> ofSeveralLines, Set<Integer> ofNumbers) {
+    SheetLine(long number, List<String> written, Set<Integer> ofNumbers) {
         this(
                 number,
                 written.stream().map(SheetLine::trimmed).toList(),
-                written.stream().filter(SheetRow::spansLines).toList());
+                written.stream().filter(SheetRow::spansLines).toList(),
+                ofNumbers);
     }
 
     /** Empty if the row has no such cell. */

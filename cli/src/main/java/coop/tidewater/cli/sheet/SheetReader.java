@@ -24,7 +24,7 @@ import org.dhatim.fastexcel.reader.ReadableWorkbook;
  *
  * @param consequence begins the error, if anything is wrong
  */
-public record SheetReader(Path file, SheetKind kind, String consequence) {
+public record SheetReader(Path file, SheetKind kind, Dialect dialect, String consequence) {
     private static final int MAX_COMPLAINTS = 20;
     private static final int MAX_TITLE_ROWS = 50;
 
@@ -39,7 +39,7 @@ public record SheetReader(Path file, SheetKind kind, String consequence) {
                     !ReadableWorkbook.isOLE2Header(start),
                     "it is an .xls workbook, or has a password: save it as .xlsx without one, or as CSV");
             if (!ReadableWorkbook.isOOXMLZipHeader(start)) {
-                read(withAHeader(CsvGrid.allOf(file)).getFirst(), row);
+                read(withAHeader(CsvGrid.allOf(file, dialect.encoding())).getFirst(), row);
                 return;
             }
             try (ReadableWorkbook book = XlsxGrid.open(file)) {
@@ -84,7 +84,7 @@ public record SheetReader(Path file, SheetKind kind, String consequence) {
             while (!kind.isHeader(top.getLast())) {
                 top.add(lines.next());
             }
-            var body = new SheetBody(kind, top.removeLast(), grid);
+            var body = new SheetBody(kind, top.removeLast(), grid, dialect);
             top.forEach(body::requireTitle);
             var complaints = new ArrayList<String>();
             while (complaints.size() < MAX_COMPLAINTS && lines.hasNext()) {

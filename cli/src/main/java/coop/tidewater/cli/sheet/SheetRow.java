@@ -4,8 +4,16 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.node.config.TextFile;
+import coop.tidewater.protocol.AmbiguousAmountException;
+import coop.tidewater.protocol.DecimalMark;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.NewKey;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,13 +25,13 @@ public final class SheetRow {
     public static final Pattern CODE = Pattern.compile("[\\p{XDigit}\\s]{64,}");
     public static final Pattern YES_OR_NO = Pattern.compile("(?i)(yes|y|true|1)|no|n|false|0");
 
-    private static final Pattern DIGITS = Pattern.compile("(\\d+)(?:[.,]0+)?");
-    private static final Pattern GROUPED =
-            Pattern.compile("([1-9]\\d{0,2}([.,'\u2019\\p{Zs}])(?:\\d{2,3}\\2){0,7}\\d{3})(?:(?!\\2)[.,]0+)?");
-    private static final Pattern THOUSANDS_OR_DECIMALS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final Pattern NOTHING = Pattern.compile("([\\p{Sc}\\p{Zs}]{0,9}\\p{Pd}[\\p{Sc}\\p{Zs}]{0,9})?");
     private static final Pattern ROUNDED_OR_FAILED =
             Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+|#(N/A|NAME\\?|(REF|VALUE|NUM|NULL|DIV/0)!)");
-    private static final int MAX_DIGITS = 18;
+    private static final long MAX_AMOUNT = 999_999_999_999_999_999L;
+
+    /** A workbook holds 0.1 + 0.2 as 0.30000000000000004. Beyond so many decimals there is only such noise. */
+    private static final int MAX_MEANT_DECIMALS = 8;
 
     /** The ways in which people keep a spreadsheet from changing a cell. */
     private static final Pattern AS_TEXT = Pattern.compile("^'|^=\"|\"$");
@@ -39,8 +47,13 @@ public final class SheetRow {
 
     private final SheetLine line;
     private final Map<String, Integer> places;
+    private final Unit unit;
+    private final Supplier<Optional<DecimalMark>> mark;
 
-    SheetRow(SheetLine line, Map<String, Integer> places) {
+    /** @param mark is asked only for an amount that needs it */
+    SheetRow(SheetLine line, Map<String, Integer> places, Unit unit, Supplier<Optional<DecimalMark>> mark) {
+        this.unit = unit;
+        this.mark = mark;
         this.line = line;
         this.places = places;
     }
@@ -54,7 +67,8 @@ public final class SheetRow {
         String text = line.cell(places.getOrDefault(column.name(), -1));
         if (!TextFile.isIntact(text)) {
             throw new IllegalArgumentException(
-                    "it is not UTF-8, so '" + text + "' cannot be read: save the file as .xlsx, or as CSV UTF-8");
+                    "it is not UTF-8, so '" + text
+                            + "' cannot be read: save the file as .xlsx or as CSV UTF-8, or name its encoding, as in --encoding windows-1252");
         }
         if (!column.maySpanLines() && spansLines(text)) {
             throw new IllegalArgumentException("the " + column.name() + " must be on one line");
@@ -67,19 +81,45 @@ public final class SheetRow {
     }
 
     public long wholeNumber(Column column) {
+        return number(column, Unit.named(column.name(), 0));
+    }
+
+    /** In the unit's smallest parts. It may be negative. */
+    public long amount(Column column) {
+        return number(column, unit);
+    }
+
+    /** For a column in which nothing is written as an empty cell or, as accountants do, as a dash. */
+    public long amountOrZero(Column column) {
+        return NOTHING.matcher(text(column)).matches() ? 0 : amount(column);
+    }
+
+    private long number(Column column, Unit counted) {
         String text = text(column);
-        if (THOUSANDS_OR_DECIMALS.matcher(text).matches()) {
-            throw new IllegalArgumentException("'" + text
-                    + "' could have thousands or decimals: write it in digits only, or save the file as .xlsx");
+        long number = line.ofNumbers().contains(places.getOrDefault(column.name(), -1))
+                ? stored(new BigDecimal(text), counted)
+                : written(text, counted);
+        require(Math.abs(number) <= MAX_AMOUNT, "'" + text + "' is too large");
+        return number;
+    }
+
+    private static long stored(BigDecimal value, Unit counted) {
+        require(
+                value.precision() - value.scale() + counted.decimals() <= XlsxGrid.MAX_EXACT_DIGITS,
+                "a spreadsheet cannot hold '" + value.toPlainString()
+                        + "' exactly: format the column as text, and enter it again");
+        BigDecimal meant = value.round(new MathContext(XlsxGrid.MAX_EXACT_DIGITS))
+                .setScale(MAX_MEANT_DECIMALS, RoundingMode.HALF_UP);
+        return counted.parse(meant.stripTrailingZeros().toPlainString(), Optional.of(DecimalMark.POINT));
+    }
+
+    private long written(String text, Unit counted) {
+        try {
+            return counted.parse(text, Optional.empty());
+        } catch (AmbiguousAmountException e) {
+            require(mark.get().isPresent(), e.getMessage() + ", or add --decimal-mark with point or comma");
+            return counted.parse(text, mark.get());
         }
-        Matcher number = DIGITS.matcher(text);
-        String digits = number.matches()
-                ? number.group(1)
-                : number.usePattern(GROUPED).matches() ? number.group(1).replace(number.group(2), "") : "";
-        if (digits.isEmpty() || digits.length() > MAX_DIGITS) {
-            throw new IllegalArgumentException("'" + text + "' is not a whole number of " + column.name());
-        }
-        return Long.parseLong(digits);
     }
 
     public long account(Column column) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -23,7 +24,7 @@ record XlsxGrid(ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet workshe
     private static final long MAX_UNPACKED_BYTES = 256L << 20;
 
     /** A spreadsheet keeps 15 digits, so it may have rounded a longer number. */
-    private static final int MAX_EXACT_DIGITS = 15;
+    static final int MAX_EXACT_DIGITS = 15;
 
     private static final Pattern LITERALS_IN_A_FORMAT = Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].");
     private static final Pattern DATE_IN_A_FORMAT = Pattern.compile("(?i)yy|mmm|m.?d|d.?m");
@@ -68,7 +69,13 @@ record XlsxGrid(ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet workshe
     }
 
     private SheetLine lineOf(Row row) {
-        return new SheetLine(row.getRowNum(), row.stream().map(this::textOf).toList());
+        return new SheetLine(
+                row.getRowNum(),
+                row.stream().map(this::textOf).toList(),
+                row.stream()
+                        .filter(cell -> cell != null && cell.getValue() instanceof BigDecimal && !isDate(cell))
+                        .map(Cell::getColumnIndex)
+                        .collect(Collectors.toSet()));
     }
 
     private String textOf(@Nullable Cell cell) {

@@ -1,6 +1,7 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Forecast;
@@ -23,7 +24,7 @@ public final class AccessWords {
     private AccessWords() {}
 
     /** A line for each key, trustee, vote and mandate. */
-    public static List<String> linesOf(Access access) {
+    public static List<String> linesOf(Access access, Unit unit) {
         if (access.isOffered()) {
             return List.of("waits for its member, whose invitation lapses at "
                     + Words.time(access.pending().orElseThrow().dueMillis()));
@@ -40,17 +41,19 @@ public final class AccessWords {
             lines.add("has " + of(access.board()));
             warningAbout(access.board()).ifPresent(lines::add);
         }
-        access.mandates().forEach(mandate -> lines.add(standingOf(mandate, access)));
-        access.votes().forEach(vote -> lines.add(voter(access, vote.voter()) + " votes to " + of(vote.motion())));
+        access.mandates().forEach(mandate -> lines.add(standingOf(mandate, access, unit)));
+        access.votes().forEach(vote -> lines.add(voter(access, vote.voter()) + " votes to " + of(vote.motion(), unit)));
         access.pending()
                 .ifPresent(pending -> lines.add("at " + Words.time(pending.dueMillis()) + " it will "
-                        + of(access.pendingMotion().orElseThrow()) + ", unless the votes change"));
+                        + of(access.pendingMotion().orElseThrow(), unit) + ", unless the votes change"));
         access.pendingMotion()
-                .ifPresent(motion -> lines.addAll(consequencesOf(new Forecast(
-                        Verdict.DONE, Forecast.When.AFTER_DELAY, access, access, access.carrying(motion)))));
+                .ifPresent(motion -> lines.addAll(consequencesOf(
+                        new Forecast(Verdict.DONE, Forecast.When.AFTER_DELAY, access, access, access.carrying(motion)),
+                        unit)));
         access.pause()
                 .ifPresent(pause -> lines.add("a guardian's key is in doubt. Once none is, it will "
-                        + of(access.pausedMotion().orElseThrow()) + " within " + Math.ceilDiv(pause.leftMillis(), 1000)
+                        + of(access.pausedMotion().orElseThrow(), unit) + " within "
+                        + Math.ceilDiv(pause.leftMillis(), 1000)
                         + " s, even if that is sooner"));
         if (access.isLocked()) {
             lines.add("locked: it can be paid, but its keys can only vote");
@@ -59,7 +62,7 @@ public final class AccessWords {
     }
 
     /** What an action that is not yet signed would do, and when. */
-    public static List<String> linesOf(Forecast forecast) {
+    public static List<String> linesOf(Forecast forecast, Unit unit) {
         var lines = new ArrayList<String>();
         String due = Words.time(forecast.dueMillis().orElse(0));
         lines.add(
@@ -70,15 +73,15 @@ public final class AccessWords {
                     case AFTER_DELAY -> "it would take effect at " + due + ", unless the votes change";
                     case NEEDS_VOTES -> "it would take no effect until others vote for it";
                 });
-        lines.addAll(consequencesOf(forecast));
-        forecast.goesOn().ifPresent(motion -> lines.add("the account would still " + of(motion) + ", at " + due));
+        lines.addAll(consequencesOf(forecast, unit));
+        forecast.goesOn().ifPresent(motion -> lines.add("the account would still " + of(motion, unit) + ", at " + due));
         if (forecast.locked()) {
             lines.add("the account would be locked meanwhile");
         }
         return lines;
     }
 
-    private static List<String> consequencesOf(Forecast forecast) {
+    private static List<String> consequencesOf(Forecast forecast, Unit unit) {
         var lines = new ArrayList<String>();
         String office = forecast.before().board().areOfficers() ? "an officer" : "a guardian";
         forecast.removedKeys().forEach(key -> lines.add("then the key " + key + " is gone"));
@@ -88,17 +91,18 @@ public final class AccessWords {
         forecast.heldMandates()
                 .forEach(mandate -> lines.add("then " + nameOf(mandate) + " is held until its owner confirms it"));
         forecast.inheritedMandates()
-                .forEach(mandate -> lines.add("then it may STILL " + of(mandate) + ": cancel that if it is not yours"));
+                .forEach(mandate ->
+                        lines.add("then it may STILL " + of(mandate, unit) + ": cancel that if it is not yours"));
         forecast.endedMandates().forEach(mandate -> lines.add("then " + nameOf(mandate) + " ends"));
         return lines;
     }
 
-    private static String standingOf(Mandate mandate, Access access) {
+    private static String standingOf(Mandate mandate, Access access, Unit unit) {
         if (mandate.held()) {
-            return "HELD since its key left, until 'commons mandate confirm': " + of(mandate);
+            return "HELD since its key left, until 'commons mandate confirm': " + of(mandate, unit);
         }
         boolean hasLeft = !access.board().areOfficers() && !access.keys().contains(mandate.key());
-        return "may " + of(mandate) + (hasLeft ? " (set up by a key that has since left)" : "");
+        return "may " + of(mandate, unit) + (hasLeft ? " (set up by a key that has since left)" : "");
     }
 
     private static String nameOf(Mandate mandate) {
@@ -113,18 +117,18 @@ public final class AccessWords {
                 : Optional.empty();
     }
 
-    public static String of(Motion motion) {
+    public static String of(Motion motion, Unit unit) {
         return switch (motion) {
             case Motion.Withdraw _ -> "withdraw its votes";
             case Motion.Pay(long recipient, long amount, String reference) ->
-                "pay " + Words.credits(amount) + " to " + AccountName.of(recipient) + " for \""
+                "pay " + unit.format(amount) + " to " + AccountName.of(recipient) + " for \""
                         + Words.harmless(reference) + "\"";
             case Motion.Lapse _ -> "let its invitation lapse";
             case Motion.Halt _ -> "halt the account";
             case Motion.KeepOnly(PublicKey key) -> "keep only the key " + key;
             case Motion.Revoke(PublicKey key) -> "revoke the key " + key;
             case Motion.Appoint(Board board) -> "have " + of(board);
-            case Motion.Grant(Mandate mandate) -> of(mandate);
+            case Motion.Grant(Mandate mandate) -> of(mandate, unit);
             case Motion.Cancel(String name) -> "cancel the mandate \"" + Words.harmless(name) + "\"";
         };
     }
@@ -142,23 +146,23 @@ public final class AccessWords {
                 : "the guardians " + names + ", of whom " + board.quorum() + " decide after " + delay;
     }
 
-    private static String of(Mandate mandate) {
+    private static String of(Mandate mandate, Unit unit) {
         String name = nameOf(mandate);
         return switch (mandate) {
             case Mandate.Allowance allowance ->
                 "let %s pay up to %s a month, as %s"
-                        .formatted(AccountName.of(allowance.bookkeeper()), Words.credits(allowance.credits()), name);
+                        .formatted(AccountName.of(allowance.bookkeeper()), unit.format(allowance.credits()), name);
             case Mandate.ForRun(PublicKey _, RunId run, long credits) ->
                 "pay %s in the run %s (%,d rows, fingerprint %s)"
                         .formatted(
-                                Words.credits(credits),
+                                unit.format(credits),
                                 name,
                                 run.rows(),
                                 run.root().toString().substring(0, 32));
             case Mandate.Monthly monthly ->
                 "pay %s a month to %s as %s, from %s"
                         .formatted(
-                                Words.credits(monthly.amount()),
+                                unit.format(monthly.amount()),
                                 AccountName.of(monthly.recipient()),
                                 name,
                                 Months.named(monthly.nextMonth()));

@@ -5,14 +5,16 @@ import coop.tidewater.client.Fate;
 import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.client.outbox.OutboxFolder;
 import coop.tidewater.client.outbox.Sent;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.statement.StatementLine;
+import java.util.function.Supplier;
 
 /** Says why a command has no receipt, and which command helps. */
-record OutboxWords(OutboxFolder folder) {
+record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
     private static final String SIGNED_BEFORE = "nothing was signed, because an earlier command signed the same";
 
     String of(Throwable failure) {
@@ -24,7 +26,8 @@ record OutboxWords(OutboxFolder folder) {
             case OutboxException.DoneBefore(Sent earlier) ->
                 SIGNED_BEFORE + ". That is done, as of "
                         + Words.time(earlier.receipt().block().header().timeMillis())
-                        + ", and nothing new was done beside it:\n  " + Words.of(earlier.action(), earlier.receipt())
+                        + ", and nothing new was done beside it:\n  "
+                        + Words.of(earlier.action(), earlier.receipt(), unit.get())
                         + "\nIf that is the one that you meant, all is well, and its receipt comes with:"
                         + sending(earlier.action())
                         + "\nIf you mean to do the same once more, "
@@ -35,21 +38,22 @@ record OutboxWords(OutboxFolder folder) {
                         + Words.time(line.timeMillis()) + ". If you mean to pay it a second time, add --again "
                         + line.position();
             case OutboxException.StillOpen(Action earlier, Fate fate) ->
-                SIGNED_BEFORE + ". " + Words.of(fate) + " To finish it:" + sending(earlier);
+                SIGNED_BEFORE + ". " + Words.of(fate, unit.get()) + " To finish it:" + sending(earlier);
             case OutboxException.EarlierUnknown _ -> SIGNED_BEFORE + ", and its fate is not known: " + cause;
             case OutboxException.NothingToRepeat(long position) ->
                 "nothing was signed, because this folder knows of no equal action at position " + position
                         + ", or at any other. To do it from here for the first time, leave out --again";
             case OutboxException.VotedMeanwhile(Sent earlier) ->
                 "nothing was signed, because an earlier command's vote is done:\n  "
-                        + Words.of(earlier.action(), earlier.receipt())
+                        + Words.of(earlier.action(), earlier.receipt(), unit.get())
                         + "\nBy the newest answer, that mandate needs more votes, or has ended. Repeating the command checks the month again, and votes anew.";
             case OutboxException.LooksLikeRent(Mandate.Monthly rent) ->
                 "nothing was signed, because this looks like your monthly payment \"" + Words.harmless(rent.name())
                         + "\", but would not count as this month's. To pay that, if it is due, use 'commons mandate collect'"
                         + " with your own account. For any other payment, add --beside-rent";
             case OutboxException.LooksPaid(Operation.Collect rent, StatementLine line) ->
-                "nothing was signed, because " + AccountName.of(rent.payer()) + " paid " + Words.credits(line.amount())
+                "nothing was signed, because " + AccountName.of(rent.payer()) + " paid "
+                        + unit.get().format(line.amount())
                         + " on " + Words.time(line.timeMillis()) + ", at position " + line.position()
                         + ". If that was \""
                         + Words.harmless(rent.name())
@@ -63,7 +67,8 @@ record OutboxWords(OutboxFolder folder) {
                 refused.getMessage() + ": " + cause + "\nDo not sign it anew. Ask again with:\n  commons outcome "
                         + folder.fileOf(action);
             case OutboxException.NeverApplied(Action _, Fate fate) ->
-                refused.getMessage() + ". " + Words.of(fate) + "\nThat is proved, so it is safe to repeat the command.";
+                refused.getMessage() + ". " + Words.of(fate, unit.get())
+                        + "\nThat is proved, so it is safe to repeat the command.";
         };
     }
 

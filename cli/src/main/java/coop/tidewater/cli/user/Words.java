@@ -2,6 +2,7 @@ package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -40,28 +41,28 @@ import java.util.concurrent.ExecutionException;
 public final class Words {
     private Words() {}
 
-    public static String of(Transaction transaction, Receipt receipt) {
-        return of(transaction, receipt.position(), receipt.outcome());
+    public static String of(Transaction transaction, Receipt receipt, Unit unit) {
+        return of(transaction, receipt.position(), receipt.outcome(), unit);
     }
 
-    public static String of(Transaction transaction, long position, Outcome outcome) {
+    public static String of(Transaction transaction, long position, Outcome outcome, Unit unit) {
         return "Position %d: %s %s: %s."
                 .formatted(
                         position,
                         transaction.actor().isPresent()
                                 ? AccountName.of(transaction.actor().getAsLong())
                                 : "the network",
-                        of(transaction),
+                        of(transaction, unit),
                         transaction instanceof Action action ? of(action, outcome) : of(outcome));
     }
 
-    public static String of(Transaction transaction) {
+    public static String of(Transaction transaction, Unit unit) {
         return switch (transaction) {
-            case Action action -> of(action.operation());
+            case Action action -> of(action.operation(), unit);
             case Payment payment ->
                 "pays %s to %s%s, as row %d of the run \"%s\""
                         .formatted(
-                                credits(payment.amount()),
+                                unit.format(payment.amount()),
                                 AccountName.of(payment.recipient()),
                                 payment.reference().isEmpty() ? "" : " for \"" + harmless(payment.reference()) + "\"",
                                 payment.row() + 1,
@@ -71,14 +72,14 @@ public final class Words {
         };
     }
 
-    public static String of(Operation operation) {
+    public static String of(Operation operation, Unit unit) {
         return switch (operation) {
             case Operation.Transfer transfer ->
-                "pays " + credits(transfer.amount()) + " to " + AccountName.of(transfer.recipient())
+                "pays " + unit.format(transfer.amount()) + " to " + AccountName.of(transfer.recipient())
                         + (transfer.reference().isEmpty() ? "" : " for \"" + harmless(transfer.reference()) + "\"");
-            case Operation.PayRequest request -> of(request.transfer()) + ", as requested";
+            case Operation.PayRequest request -> of(request.transfer(), unit) + ", as requested";
             case Operation.PayFrom asked ->
-                of(asked.invoice().transfer()) + ", from the treasury " + AccountName.of(asked.treasury());
+                of(asked.invoice().transfer(), unit) + ", from the treasury " + AccountName.of(asked.treasury());
             case Operation.PayBatch batch ->
                 "pays rows %d to %d of the run \"%s\""
                         .formatted(
@@ -94,14 +95,15 @@ public final class Words {
                 (named.mayRead() ? "may be read by " : "may not be read by ") + AccountName.of(named.reader());
             case Operation.AddKey add -> "adds the key " + add.newKey().key();
             case Operation.Vote vote ->
-                "votes, on " + AccountName.of(vote.account()) + ", to " + AccessWords.of(vote.motion());
+                "votes, on " + AccountName.of(vote.account()) + ", to " + AccessWords.of(vote.motion(), unit);
             case Operation.Recover(long account, NewKey newKey) ->
-                "votes, on " + AccountName.of(account) + ", to " + AccessWords.of(new Motion.KeepOnly(newKey.key()));
+                "votes, on " + AccountName.of(account) + ", to "
+                        + AccessWords.of(new Motion.KeepOnly(newKey.key()), unit);
             case Operation.Collect collect ->
                 "has %s pay %s to %s, under the mandate \"%s\""
                                 .formatted(
                                         AccountName.of(collect.payer()),
-                                        credits(collect.amount()),
+                                        unit.format(collect.amount()),
                                         AccountName.of(collect.recipient()),
                                         harmless(collect.name()))
                         + (collect.month().isPresent()
@@ -126,10 +128,10 @@ public final class Words {
             case Operation.Erase erase -> "erases post " + erase.post();
             case Operation.AppointSteward appoint ->
                 "appoints as steward the key " + appoint.newKey().key();
-            case Operation.Propose propose -> "proposes to " + of(propose.change());
+            case Operation.Propose propose -> "proposes to " + of(propose.change(), unit);
             case Operation.Approve approve ->
-                "approves proposal " + approve.proposal() + ", to " + of(approve.change());
-            case Operation.Enact enact -> "enacts proposal " + enact.proposal() + ", to " + of(enact.change());
+                "approves proposal " + approve.proposal() + ", to " + of(approve.change(), unit);
+            case Operation.Enact enact -> "enacts proposal " + enact.proposal() + ", to " + of(enact.change(), unit);
             case Operation.SetPublicAddress(String address) ->
                 address.isEmpty()
                         ? "withdraws its node's public address"
@@ -142,7 +144,7 @@ public final class Words {
         };
     }
 
-    public static String of(Change change) {
+    public static String of(Change change, Unit unit) {
         return switch (change) {
             case Change.Admit admit -> "admit " + of(admit.candidate().seat());
             case Change.Replace replace ->
@@ -162,7 +164,8 @@ public final class Words {
                 "let nodes drop what the seats and " + count + " of the archives hold";
             case Change.ReleaseHistory _ ->
                 "let nodes drop all blocks and posts so far, EVEN THOSE THAT ARE NOT SEALED";
-            case Change.Issue issue -> "issue " + credits(issue.amount()) + " to " + AccountName.of(issue.recipient());
+            case Change.Issue issue ->
+                "issue " + unit.format(issue.amount()) + " to " + AccountName.of(issue.recipient());
             case Change.SetFrozen set -> (set.frozen() ? "freeze " : "unfreeze ") + AccountName.of(set.account());
         };
     }
@@ -212,12 +215,12 @@ public final class Words {
                 + Hash.of(out).toString().substring(0, 32) + ")";
     }
 
-    public static String of(Fate fate) {
+    public static String of(Fate fate, Unit unit) {
         return switch (fate) {
             case Fate.Applied(Receipt receipt) ->
                 "It took position " + receipt.position() + ": " + of(receipt.outcome()) + ".";
             case Fate.Displaced(Action rival, Receipt receipt) ->
-                "It was never applied, and never will be: another action used its number. " + of(rival, receipt);
+                "It was never applied, and never will be: another action used its number. " + of(rival, receipt, unit);
             case Fate.Lapsed() -> "It was never applied, and never will be.";
             case Fate.Open(BlockHeader asOf) ->
                 "It had not been applied by position " + asOf.position() + ", " + time(asOf.timeMillis())
@@ -265,10 +268,6 @@ public final class Words {
             case AccessDeniedException e -> "no permission to use " + e.getFile();
             default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
         };
-    }
-
-    public static String credits(long amount) {
-        return String.format(Locale.ROOT, "%,d %s", amount, amount == 1 ? "credit" : "credits");
     }
 
     /** In this machine's time zone, as all of a member's days and months are. */

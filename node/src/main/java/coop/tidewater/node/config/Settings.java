@@ -95,7 +95,7 @@ public final class Settings {
         });
     }
 
-    static Function<String, Integer> wholeNumber(int min, int max) {
+    public static Function<String, Integer> wholeNumber(int min, int max) {
         return text -> {
             if (!text.matches("-?\\d{1,10}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
                 throw new IllegalArgumentException(text + " is not a whole number from " + min + " to " + max);

@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import coop.tidewater.client.RosterChain;
 import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockBody;
@@ -30,7 +31,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -101,13 +102,15 @@ public final class GivenUpBlocks {
     }
 
     /** Gives each position once its block has been checked against the network's id. */
-    public static void read(InputStream file, Hash network, Consumer<Entry> reader) {
+    public static void read(InputStream file, Hash network, BiConsumer<Entry, Unit> reader) {
         Contents contents = open(file, network);
         contents.blocks.forEachOrdered(block -> {
             block.verify(contents.lineage);
             long position = block.header().firstPosition();
             for (BlockBody.Leaf leaf : block.decodedBody().leaves()) {
-                reader.accept(new Entry(position++, leaf, block.certificate().isPresent(), textOf(leaf, block)));
+                reader.accept(
+                        new Entry(position++, leaf, block.certificate().isPresent(), textOf(leaf, block)),
+                        contents.lineage.genesis().unit());
             }
         });
     }

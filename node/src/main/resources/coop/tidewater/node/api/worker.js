@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-IhMgQg7SCUvQ8wdTJWYx7H3J5CPP+I8NBy/ECY9y30w=";
+const PAGE_HASH = "sha256-ttLxjdanBPubOgeNRLO3NE70tBkVRoyEM/LbRIoeLqg=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 

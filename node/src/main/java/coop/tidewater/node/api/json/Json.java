@@ -176,6 +176,12 @@ public final class Json {
         return object().put("network", genesis.hash().toString())
                 .put("name", genesis.name())
                 .put("time", time(genesis.timeMillis()))
+                .set(
+                        "unit",
+                        object().put("singular", genesis.unit().singular())
+                                .put("plural", genesis.unit().plural())
+                                .put("sign", genesis.unit().sign())
+                                .put("decimals", genesis.unit().decimals()))
                 .set("roster", JsonRecords.of(genesis.roster()))
                 .put("proof", hex(genesis::encode));
     }
