@@ -135,6 +135,7 @@ record Metrics(PrometheusRegistry registry) {
 
     private void watchReplica(ReplicaLoop loop, Counters tally) {
         loop.stageMetrics().register(registry);
+        registry.register(new SpanMetrics(tally.spans()));
         gauge("commons_replica_backlog", "Inputs waiting for the replica", loop::backlog);
         progress(loop, "commons_epoch", "The roster's epoch", Progress::epoch);
         progress(loop, "commons_round", "The highest round in the graph", Progress::round);

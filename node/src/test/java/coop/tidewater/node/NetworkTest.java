@@ -55,6 +55,7 @@ class NetworkTest {
         payer.stopAndCheck();
         assertNoWarnings();
         assertThat(network.metricsOf(0))
+                .containsPattern("commons_span_seconds_count\\{span=\"certified\"} [1-9]")
                 .containsPattern("commons_wait_stage_seconds_count\\{stage=\"ordering\"} [1-9]");
     }
 

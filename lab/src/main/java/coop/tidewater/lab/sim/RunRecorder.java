@@ -3,7 +3,6 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.crowd.Clients;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Progress;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,7 @@ final class RunRecorder {
     /** Running totals, at one moment. Lists are by node. */
     record Meters(
             long height,
-            long eventsCreated,
+            Counts counts,
             long actionBytes,
             List<Double> busyMicros,
             List<Integer> timedWaits,
@@ -44,14 +43,14 @@ final class RunRecorder {
             List<Map<String, Long>> messageBytesIn) {
         static Meters of(World world) {
             List<Port> ports = world.machines().stream().map(Machine::port).toList();
+            var counts = new Counts();
+            world.machines().forEach(machine -> counts.add(machine.counts()));
             return new Meters(
                     world.machines().stream()
                             .mapToLong(machine -> machine.ledger().certified().height())
                             .max()
                             .orElseThrow(),
-                    world.machines().stream()
-                            .mapToLong(machine -> machine.counts().of(Counters.Mark.EVENTS_CREATED))
-                            .sum(),
+                    counts,
                     world.clients().stream().mapToLong(Clients::actionBytes).sum(),
                     world.machines().stream().map(Machine::busyMicros).toList(),
                     world.machines().stream()

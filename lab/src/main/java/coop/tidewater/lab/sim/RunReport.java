@@ -6,6 +6,8 @@ import coop.tidewater.lab.report.Report;
 import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.StageTimer.Stage;
+import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Spans;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +76,13 @@ record RunReport(World world, RunRecorder recorder, Tally tally) {
                 node -> after.bytesOut().get(node) - before.bytesOut().get(node);
         ToDoubleFunction<Integer> bytesIn =
                 node -> after.bytesIn().get(node) - before.bytesIn().get(node);
-        json.put("events_per_s", Math.round((after.eventsCreated() - before.eventsCreated()) / seconds));
+        ToDoubleFunction<Mark> count =
+                mark -> (double) (after.counts().of(mark) - before.counts().of(mark));
+        double late = count.applyAsDouble(Mark.ROUNDS_DECIDED_LATE);
+        json.put("events_per_s", Math.round(count.applyAsDouble(Mark.EVENTS_CREATED) / seconds));
+        json.put(
+                "late_elections_percent",
+                SimJson.rounded(100 * late / Math.max(1, late + count.applyAsDouble(Mark.ROUNDS_DECIDED))));
         json.put("rounds_per_s", SimJson.rounded((after.height() - before.height()) / seconds));
         json.put("actions_mbit", SimJson.rounded(actionBytes * megabitsPerByte));
         json.set(
@@ -94,6 +102,7 @@ record RunReport(World world, RunRecorder recorder, Tally tally) {
                                 / 1e6
                                 / seconds)));
         json.set("stages_ms", stages(before, after));
+        json.set("spans_ms", spans(before, after));
         json.set(
                 "node_mbit_in",
                 SimJson.medianAndMax(healthy.stream().mapToDouble(bytesIn).map(bytes -> bytes * megabitsPerByte)));
@@ -143,6 +152,20 @@ record RunReport(World world, RunRecorder recorder, Tally tally) {
         ObjectNode json = SimJson.object().put("sampled", slowestFirst.size());
         json.set("mean", means(slowestFirst));
         json.set("slowest_2_percent", means(slowestFirst.subList(0, Math.ceilDiv(slowestFirst.size(), 50))));
+        return json;
+    }
+
+    private static ObjectNode spans(RunRecorder.Meters before, RunRecorder.Meters after) {
+        var spans = new Spans();
+        spans.add(after.counts().spans(), 1);
+        spans.add(before.counts().spans(), -1);
+        ObjectNode json = SimJson.object();
+        for (Spans.Span span : Spans.Span.values()) {
+            json.putObject(span.label())
+                    .put("p50", spans.millisAt(span, 0.5))
+                    .put("p90", spans.millisAt(span, 0.9))
+                    .put("p99", spans.millisAt(span, 0.99));
+        }
         return json;
     }
 

@@ -42,9 +42,9 @@ final class Beat {
 
     /**
      * The time that an event states is by its creator's clock, which may be wrong. But its quickest events took about half a round
-     * trip, and what this one took beyond those it has spent in queues, most likely this node's own.
+     * trip, and what this one took beyond those it has spent in queues, most likely this node's own. Returns that delay.
      */
-    void arrived(CompactEvent event, long roundTripMillis, long nowMillis) {
+    long arrived(CompactEvent event, long roundTripMillis, long nowMillis) {
         int creator = event.ref().creator();
         long offsetMillis = nowMillis - Math.min(event.signed().header().timeMillis(), Long.MAX_VALUE / 4);
         long queuedMillis = offsetMillis - offsetsMillis[creator];
@@ -54,6 +54,7 @@ final class Beat {
                 : queuedMillis - Math.ceilDiv(queuedMillis * LOOK_MILLIS, LATE_MILLIS);
         offsetsMillis[creator] = offsetMillis - queuedMillis;
         eventMade(creator, event.ref().round(), nowMillis - queuedMillis - Math.min(roundTripMillis / 2, SWEEP_MILLIS));
+        return queuedMillis;
     }
 
     /** @param madeMillis by this node's clock */

@@ -67,6 +67,11 @@ public final class Counters {
     }
 
     private final long[] counts = new long[Mark.values().length];
+    private final Spans spans = new Spans();
+
+    public Spans spans() {
+        return spans;
+    }
 
     public void add(Mark mark) {
         add(mark, 1);
