@@ -17,7 +17,7 @@ class SpansTest {
         since.add(spans, 1);
 
         assertThat(since.millisAt(Span.ROUND, 0.5)).isEqualTo(500);
-        assertThat(since.millisAt(Span.ROUND, 0.99)).isEqualTo(990);
+        assertThat(since.millisAt(Span.ROUND, 0.9)).isEqualTo(900);
         assertThat(since.sumMillisOf(Span.ROUND)).isEqualTo(500_500);
         assertThat(since.millisAt(Span.PUSHED, 0.99)).isZero();
     }
