@@ -1,7 +1,7 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
 
 import { Motion } from "./access.ts";
-import { Seat } from "./blocks.ts";
+import { MAX_SEATS, Seat } from "./blocks.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
 import { Budget, Quota } from "./quotas.ts";
@@ -64,6 +64,7 @@ export const Change = union({
   setFrozen: [5, { account: varint, frozen: flag }],
   setBudget: [6, { coop: varint, budget: Budget }],
   scaleBudgets: [7, { quota: Quota, percent: varint }],
+  setCeiling: [8, { coops: list(varint, MAX_SEATS), ceiling: varint }],
   upgrade: [30, { version: varint, deadline: varint }],
   setArchive: [20, { account: varint, address: text }],
   requireArchives: [21, { count: varint }],
@@ -142,6 +143,18 @@ const WireOperation = union({
   transfer: [1, { recipient: varint, amount, reference: Reference }],
   enrol: [2, { newKey: NewKey }],
   offerAccount: [80, { newKey: NewKey, lifeSeconds: invitationLife, account: optional(varint) }],
+  offerWithBalance: [
+    111,
+    {
+      newKey: NewKey,
+      lifeSeconds: invitationLife,
+      held: varint,
+      owed: varint,
+      creditLimit: varint,
+      reference: Reference,
+    },
+  ],
+  setCreditLimit: [110, { account: varint, limit: varint }],
   rotateKey: [3, { newKey: NewKey }],
   createSpace: [4, { name: spaceName, open: flag }],
   createClosedSpace: [81, { name: spaceName, showsPast: flag }],
@@ -320,12 +333,14 @@ const MEMBERS_VERDICTS = [
   "request too old",
 ] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
-export type Verdict = (typeof FIRST_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number] | "approved";
+export type Verdict =
+  (typeof FIRST_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number] | "approved" | "over ceiling";
 
 /** Each family of verdicts has a range of codes to itself. */
 export const VERDICTS: Verdict[] = [...FIRST_VERDICTS];
 for (const [index, verdict] of MEMBERS_VERDICTS.entries()) VERDICTS[50 + index] = verdict;
 VERDICTS[70] = "approved";
+VERDICTS[120] = "over ceiling";
 for (const [index, verdict] of PRIVACY_VERDICTS.entries()) VERDICTS[80 + index] = verdict;
 
 const DONE_BUT_FOR_ROWS = 0x80;

@@ -103,6 +103,7 @@ export { type Dialect, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";
 export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";
 export type { Account, AccountCard, Governance, Space, WholePost } from "./state.ts";
+export { type CreditLine, spendable } from "./state.ts";
 export {
   beginningOf,
   entryAt,

@@ -29,6 +29,8 @@ export const Coop = record({
   unarchived: record({ posts: varint, history: varint, talliedPosts: varint, talliedHistory: varint }),
   heaviest: record({ account: varint, quota: Quota, percent: varint, time: varint }),
   tree: trailing(TreeRoot),
+  /** The credit that it may back, and does. Absent if both are 0. */
+  backing: trailing(record({ ceiling: varint, backed: varint })),
 });
 export type Coop = Decoded<typeof Coop>;
 

@@ -2,7 +2,7 @@
 
 import { ROLES } from "./actions.ts";
 import { Key } from "./crypto.ts";
-import { Listing, Membership, RunRecord } from "./state.ts";
+import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
 import { type Codec, choice, type Decoded, fixed, flag, list, record, text, varint } from "./wire.ts";
 
@@ -26,6 +26,8 @@ export const sorts = {
   wards: byNumber(3, "accounts", choice(["proposed", "guardian", "officer"])),
   /** Who may read an account, each with the key that named them. That ends when the key leaves the account. */
   readers: byNumber(48, "accounts", Key),
+  /** Those that a steward has set. */
+  creditLines: byNumber(25, "accounts", CreditLine),
   /** Moderators and admins are among them. */
   members: byNumber(16, "spaces", choice(ROLES)),
   /** With the admins. */

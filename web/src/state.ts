@@ -154,7 +154,7 @@ export function leafOfAccount(account: Uint8Array): Uint8Array {
   return concat(account.subarray(0, rest), hash(account.subarray(rest)));
 }
 
-const AccountFlags = where(varint, (flags) => flags < 256n, "an account has an unknown flag");
+const AccountFlags = where(varint, (flags) => flags < 512n, "an account has an unknown flag");
 const AccountFields = record({
   balance: varint,
   used: Used,
@@ -172,6 +172,10 @@ const [STEWARD, FROZEN, EXTENDED, GUARDS, HAS_PAID_MONTHLY, HAS_CHANGED_KEY, HAS
   64n,
 ];
 const HAS_TREE = 128n;
+const HAS_CREDIT = 256n;
+/** A payment may take the account so far below zero as `limit`. `backed` is what it takes of its co-op's ceiling. */
+export const CreditLine = record({ limit: varint, backed: varint, steward: varint });
+export type CreditLine = Decoded<typeof CreditLine>;
 const KeyMark = fixed(8);
 const Wards = list(varint);
 const Collected = record({ month: varint, marks: list(varint) });
@@ -189,7 +193,15 @@ export interface Account extends AccountCard, Decoded<typeof AccountFields> {
   readonly hasMoreRoles?: true;
   /** The first bytes of the key that opened it, once another has been its first. */
   readonly openedWith?: Uint8Array;
+  /** Without one, its balance is never negative. */
+  readonly creditLine?: CreditLine;
   readonly tree?: TreeRoot;
+}
+
+/** The most that it can pay, unless its co-op has left or is over its ceiling. */
+export function spendable({ balance, creditLine }: Account): bigint {
+  const most = balance + (creditLine?.limit ?? 0n);
+  return most > 0n ? most : 0n;
 }
 
 export const Account: Codec<Account> = {
@@ -197,12 +209,16 @@ export const Account: Codec<Account> = {
     const [card, details] = [Card.read(reader), takeDetails(reader)];
     const head = { ...card, ...(details?.length ? { details } : {}), ...(details ? { salt: Salt.read(reader) } : {}) };
     const flags = AccountFlags.read(reader);
+    const openedWith = flags & HAS_CHANGED_KEY ? KeyMark.read(reader) : undefined;
+    const creditLine = flags & HAS_CREDIT ? CreditLine.read(reader) : undefined;
+    const fields = AccountFields.read(reader);
     return {
       ...head,
       steward: (flags & STEWARD) > 0n,
       frozen: (flags & FROZEN) > 0n,
-      ...(flags & HAS_CHANGED_KEY ? { openedWith: KeyMark.read(reader) } : {}),
-      ...AccountFields.read(reader),
+      ...(openedWith ? { openedWith } : {}),
+      ...fields,
+      ...(creditLine ? { creditLine, balance: fields.balance - creditLine.backed } : {}),
       ...(flags & EXTENDED ? { extension: Extension.read(reader) } : {}),
       ...(flags & GUARDS ? { wards: Wards.read(reader) } : {}),
       ...(flags & HAS_PAID_MONTHLY ? { collected: Collected.read(reader) } : {}),
@@ -210,7 +226,7 @@ export const Account: Codec<Account> = {
       ...(flags & HAS_TREE ? { tree: TreeRoot.read(reader) } : {}),
     };
   },
-  encode({ steward, frozen, openedWith, extension, wards, collected, hasMoreRoles, tree, ...fields }) {
+  encode({ steward, frozen, openedWith, extension, wards, collected, hasMoreRoles, tree, creditLine, ...fields }) {
     const flags =
       (steward ? STEWARD : 0n) |
       (frozen ? FROZEN : 0n) |
@@ -219,6 +235,7 @@ export const Account: Codec<Account> = {
       (collected ? HAS_PAID_MONTHLY : 0n) |
       (openedWith ? HAS_CHANGED_KEY : 0n) |
       (hasMoreRoles ? HAS_MORE_ROLES : 0n) |
+      (creditLine ? HAS_CREDIT : 0n) |
       (tree ? HAS_TREE : 0n);
     return concat(
       Card.encode(fields),
@@ -227,7 +244,8 @@ export const Account: Codec<Account> = {
         : []),
       AccountFlags.encode(flags),
       ...(openedWith ? [KeyMark.encode(openedWith)] : []),
-      AccountFields.encode(fields),
+      ...(creditLine ? [CreditLine.encode(creditLine)] : []),
+      AccountFields.encode({ ...fields, balance: fields.balance + (creditLine?.backed ?? 0n) }),
       ...(extension ? [Extension.encode(extension)] : []),
       ...(wards ? [Wards.encode(wards)] : []),
       ...(collected ? [Collected.encode(collected)] : []),

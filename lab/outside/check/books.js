@@ -7,9 +7,9 @@ export class Books {
   #entries = new Map();
 
   constructor(order) {
-    for (const { action, verdict, position, payments, block: { time } } of order) {
+    for (const { action, verdict, created, position, payments, block: { time } } of order) {
       const { signer, number, operation } = action;
-      this.#enter({ position, time }, creditOf(action), verdict === DONE, { signer, numberPlusOne: number + 1, verdict });
+      this.#enter({ position, time }, creditOf(action) || (verdict === DONE && openingBalanceOf(action, created - 1)), verdict === DONE, { signer, numberPlusOne: number + 1, verdict });
       for (const [row, { position, verdict }] of payments.entries()) {
         this.#enter({ position, time }, { payer: signer, reference: operation.name, ...operation.rows[row] }, verdict === DONE, {});
       }
@@ -45,6 +45,11 @@ function creditOf({ signer, operation }) {
   if (kind === 'payFrom') return { payer, recipient, amount, reference };
   if (kind === 'collect') return { payer, recipient, amount, reference: name };
   return kind === 'enact' && change.kind === 'issue' && { recipient: change.recipient, amount: change.amount, reference: '' };
+}
+
+function openingBalanceOf({ signer, operation: { kind, balance, reference } }, opened) {
+  const [payer, recipient] = balance < 0 ? [opened, signer] : [signer, opened];
+  return kind === 'offerWithBalance' && { payer, recipient, amount: Math.abs(balance), reference };
 }
 
 function flowOf(account, credit, isDone, signer) {

@@ -28,7 +28,7 @@ export function* repeats(order) {
     if (kind === 'payRequest') deeds.push(`request "${folded(reference) || ` ${operation.made}`}" from ${signer} to ${recipient} for ${amount}`);
     if (kind === 'payFrom') deeds.push(`request "${folded(reference)}" from ${operation.payer} to ${recipient} for ${amount}`);
     if (kind === 'collect') deeds.push(rent(operation.payer, operation, operation.month ?? monthOf(block.time)));
-    if (kind === 'enrol' || kind === 'appointSteward') deeds.push(`account of key ${operation.key} in co-op ${coops.get(signer) ?? signer}`);
+    if (['enrol', 'offerWithBalance', 'appointSteward'].includes(kind)) deeds.push(`account of key ${operation.key} in co-op ${coops.get(signer) ?? signer}`);
     for (const deed of deeds) {
       if (positions.has(deed)) yield { deed, positions: [positions.get(deed), position] };
       positions.set(deed, position);

@@ -5,7 +5,7 @@ import { History } from './history.js';
 import { openMonths } from './names.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
-const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID] = [29, 32, 33];
+const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -40,6 +40,11 @@ class Doctored {
   /** Has an operation done that the rules refused for that reason. */
   overrule(kind, refusal) {
     this.#rewrite(this.truth.order.find(({ action, verdict }) => action.operation.kind === kind && verdict === refusal), 0);
+  }
+
+  /** Has the first such operation that was done refused so. */
+  refuse(kind, verdict) {
+    this.#rewrite(this.truth.order.find(({ action, verdict }) => action.operation.kind === kind && verdict === 0), verdict);
   }
 
   #rewrite(placed, verdict, encoded = placed.encoded) {
@@ -156,6 +161,9 @@ const plants = {
     'a frozen account pays': (record) => record.freezeEarly(record.payment.action.signer),
     'a batch is paid twice': (record) => record.overrule('payBatch', ALREADY_PAID),
     "a run's name is bound twice": (record) => record.overrule('payBatch', RUN_DIFFERS),
+    'credit is given beyond the ceiling': (record) => record.overrule('setCreditLimit', OVER_CEILING),
+    'credit within the ceiling is refused': (record) => record.refuse('setCreditLimit', OVER_CEILING),
+    'a member sets their own limit': (record) => record.rewritePayment(record.signedLike(record.payment, operations.setCreditLimit(record.payment.action.signer, 0))),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
     'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
   },
@@ -177,6 +185,7 @@ const plants = {
     'rent is collected and paid by hand': (record) => payRent(record, (byHand, collected) => [collected, byHand]),
     'rent is set up again and taken twice': (record) =>
       record.act((payer, keys) => [rent(payer, keys), collection(payer), [payer, operations.vote(payer, motions.cancel('rent'))], rent(payer, keys), collection(payer)]),
+    'a balance is brought forward twice': (record) => record.act((payer, keys) => [0, 1].map(() => [payer, operations.offerWithBalance(keys, 1, 1, 0, '')])),
     'a key opens two accounts': (record) => record.act((payer, keys) => [0, 1].map(() => [payer, operations.enrol(keys)])),
   },
   'P3 only what its owner signed': {

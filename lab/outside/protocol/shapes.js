@@ -39,6 +39,7 @@ const change = (r) =>
     5: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
     7: () => ({ kind: 'scaleBudgets', quota: r.varint(), percent: r.varint() }),
     6: () => ({ kind: 'setBudget', coop: r.varint(), budget: budget(r) }),
+    8: () => ({ kind: 'setCeiling', coops: r.list(number), ceiling: r.varint() }),
     30: () => ({ kind: 'upgrade', version: r.varint(), deadline: r.varint() }),
     20: () => ({ kind: 'setArchive', account: r.varint(), address: r.text() }),
     21: () => ({ kind: 'requireArchives', count: r.varint() }),
@@ -114,6 +115,8 @@ const operation = (r) =>
     60: () => ({ kind: 'payFrom', payer: r.varint(), recipient: r.varint(), amount: r.varint(), reference: r.text(), made: r.varint() }),
     36: () => ({ kind: 'collect', payer: r.varint(), name: r.text(), recipient: r.varint(), amount: r.varint(), month: r.varint() }),
     80: () => ({ kind: 'offerAccount', key: r.hex(), possession: r.hex(64), lifeSeconds: r.varint(), account: r.optional(() => r.varint()) }),
+    110: () => ({ kind: 'setCreditLimit', account: r.varint(), limit: r.varint() }),
+    111: () => ({ kind: 'offerWithBalance', key: r.hex(), possession: r.hex(64), lifeSeconds: r.varint(), balance: r.varint() - r.varint(), limit: r.varint(), reference: r.text() }),
     81: () => ({ kind: 'createClosedSpace', name: r.text(), showsPast: r.flag() }),
     82: () => ({ kind: 'post', purpose: r.octet(), turn: r.varint(), space: r.varint(), textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
@@ -203,13 +206,18 @@ const access = (r) => ({
   pending: r.optional(() => ({ vote: r.varint(), due: r.varint() })), pause: r.optional(() => ({ vote: r.varint(), left: r.varint() })), mandates: r.list(mandate),
 });
 
+function funds(r, flags) {
+  const creditLine = flags & 256 ? { limit: r.varint(), backed: r.varint(), steward: r.varint() } : null;
+  return { creditLine, balance: r.varint() - (creditLine?.backed ?? 0) };
+}
+
 function account(r) {
   const [key, coop, first] = [r.hex(), r.varint(), r.octet()];
   if (first >= 0x80) r.octet();
   if (first === 0x81) r.bytes();
   if (first >= 0x80) r.hex(16);
   const flags = first >= 0x80 ? r.varint() : first;
-  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, openedWith: flags & 32 ? r.hex(8) : null, balance: r.varint(), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
+  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, openedWith: flags & 32 ? r.hex(8) : null, ...funds(r, flags), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
   return { ...fields, access: flags & 4 ? access(r) : null, wards: flags & 8 ? r.list(() => r.varint()) : [],
     collected: flags & 16 ? { month: r.varint(), marks: r.list(() => r.varint()) } : null,
     hasMoreRoles: (flags & 64) > 0, tree: flags & 128 ? treeRoot(r) : null };

@@ -53,6 +53,10 @@ export class Crowd {
     return verdict === 0 ? { account: created - 1, keys, nextNumber: 0 } : null;
   }
 
+  get steward() {
+    return this.#steward;
+  }
+
   act() {
     this[this.#random.pick(this.moves)]();
   }

@@ -1,4 +1,4 @@
-import { accessOf, accountName, hasKey, isLocked, MAX_AGE_MILLIS } from "../../src/index.ts";
+import { accessOf, accountName, hasKey, isLocked, MAX_AGE_MILLIS, spendable } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { Card, useNow } from "../parts.tsx";
 import { bounceOf, rentsOf } from "../rents.ts";
@@ -38,6 +38,11 @@ export function Balance({ session }: { session: Session }) {
       ) : (
         <p class={isOld ? "amount old" : "amount"} data-testid="balance">
           {record ? credits(record.balance) : "…"}
+        </p>
+      )}
+      {record?.creditLine && (
+        <p data-testid="credit">
+          Your credit limit is {credits(record.creditLine.limit)}, so you can spend {credits(spendable(record))}.
         </p>
       )}
       {reading && (

@@ -11,6 +11,7 @@ import {
   type Paid,
   paymentOfOldRequest,
   requestStatus,
+  spendable,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { type Question, Warning } from "../confirmation.tsx";
@@ -56,9 +57,13 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   const plan = rent
     ? planRent(session, rent, rents, lines ?? [])
     : await planTransfer(own, payee.account, terms, rents, lines ?? []);
-  if (amount > own.record.balance) throw new RangeError(`You have only ${credits(own.record.balance)}.`);
+  if (amount > spendable(own.record))
+    throw new RangeError(
+      `You have only ${credits(spendable(own.record))}${own.record.creditLine ? ", with your credit" : ""}.`,
+    );
   const warnings = [
     ...plan.warnings,
+    amount > own.record.balance && `This is on credit: it leaves you at ${credits(own.record.balance - amount)}.`,
     !lines && "No node gave your statement, so the page cannot tell whether another device has paid this.",
     isLocked(own.access) && LOCKED,
   ];

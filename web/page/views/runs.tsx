@@ -1,6 +1,7 @@
 /** A treasury's pay runs: officers approve one, and any of its devices sends it. */
 import { useSignal } from "@preact/signals";
 import {
+  type Account,
   accountName,
   equal,
   isLocked,
@@ -13,6 +14,7 @@ import {
   type Row,
   RunRefused,
   skippedRows,
+  spendable,
   unpaidRows,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
@@ -50,15 +52,15 @@ async function runIn({ connection }: Session, field: Fields, data: FormData): Pr
   return run;
 }
 
-function Payees({ session, rows, balance }: { session: Session; rows: readonly Row[]; balance: bigint }) {
+function Payees({ session, rows, payer }: { session: Session; rows: readonly Row[]; payer: Account }) {
   const total = totalOf(rows);
   return (
     <>
       <p class="amount">{credits(total)}</p>
       <p>
-        In {counted(rows.length, "row")}. The treasury holds {credits(balance)}.
+        In {counted(rows.length, "row")}. The treasury holds {credits(payer.balance)}.
       </p>
-      {total > balance && <Warning>That is too little, so the run cannot be sent yet.</Warning>}
+      {total > spendable(payer) && <Warning>That is too little, so the run cannot be sent yet.</Warning>}
       <ul class="lines" aria-label="Payees">
         {rows.slice(0, MAX_SHOWN_ROWS).map((row) => (
           <li key={row}>
@@ -104,7 +106,7 @@ export function ApproveRun({ session, account }: Governed) {
       { kind: "vote", account, motion: { kind: "grant", mandate } },
       "Approve it",
     );
-    const payees = <Payees key="payees" session={session} rows={run.rows} balance={record.balance} />;
+    const payees = <Payees key="payees" session={session} rows={run.rows} payer={record} />;
     return {
       ...question,
       title: `Approve “${run.id.name}”?`,
@@ -170,7 +172,7 @@ export function SendRun({ session }: { session: Session }) {
         ),
         rows.length < run.rows.length &&
           `The file's other ${counted(run.rows.length - rows.length, "row")} were paid before.`,
-        <Payees key="payees" session={session} rows={rows} balance={record.balance} />,
+        <Payees key="payees" session={session} rows={rows} payer={record} />,
       ],
       button: "Pay the run",
       act: () => send(run),

@@ -14,6 +14,7 @@ import { Card, Delay, Field, type Fields, Focused, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { AccountRoll } from "./account-roll.tsx";
 import { Code } from "./codes.tsx";
+import { CreditLimits } from "./credit.tsx";
 
 export function Steward({ session }: { session: Session }) {
   const { member, contacts } = session;
@@ -113,6 +114,9 @@ export function Steward({ session }: { session: Session }) {
             </Form>
           </details>
         </>
+      )}
+      {session.record && !session.connection.isInVersion1 && (
+        <CreditLimits session={session} coop={session.record.coop} />
       )}
       {session.record && (
         <AccountRoll

@@ -88,6 +88,9 @@ final class MemberCommands {
             home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop());
             AccessWords.linesOf(found.accessAt(session.client().clock().newestBlockMillis()), session.unit())
                     .forEach(line -> home.say("  " + line));
+            if (found.creditLine().isPresent()) {
+                home.say("  has a credit limit of " + session.unit().format(found.creditLimit()));
+            }
             if (found.frozen()) {
                 home.say("  frozen: it can be paid, but cannot act");
             }

@@ -24,6 +24,7 @@ import coop.tidewater.protocol.state.Proposal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -116,6 +117,22 @@ final class RosterCommands {
             throws IOException {
         acting.perform(session -> new Operation.Propose(new Change.Issue(
                 acting.wallet().account(account), session.unit().parse(amount))));
+    }
+
+    @Command(name = "ceiling", description = "Propose how much credit a co-op may give its members, in all.")
+    void ceiling(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "AMOUNT") String amount,
+            @Option(
+                            names = "--coop",
+                            required = true,
+                            split = ",",
+                            paramLabel = "ID",
+                            description = "Each of these gets that ceiling.")
+                    List<Integer> coops)
+            throws IOException {
+        acting.perform(session -> new Operation.Propose(new Change.SetCeiling(
+                coops.stream().sorted().distinct().toList(), session.unit().parse(amount))));
     }
 
     @Command(name = "budget", description = "Propose a new budget for a co-op. 'status --coop' shows its present one.")

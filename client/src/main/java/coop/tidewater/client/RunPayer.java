@@ -124,7 +124,7 @@ public final class RunPayer {
         // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
         Reading<Account> account = client.readNewest(new Query.OfAccount(payer)).join();
         run = Version1Forms.ifNeeded(run, client.verifier());
-        long balance = account.value().map(Account::balance).orElse(0L);
+        long balance = account.value().map(Account::spendable).orElse(0L);
         Optional<Access> access =
                 account.value().map(found -> found.accessAt(account.block().timeMillis()));
         run = access.flatMap(this::asApproved).orElse(run);

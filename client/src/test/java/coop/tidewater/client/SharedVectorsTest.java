@@ -10,10 +10,12 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Seal;
+import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
@@ -203,6 +205,9 @@ class SharedVectorsTest {
             case "payRequest" -> new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "offerAccount" -> new Operation.OfferAccount(NewKey.forEnrolment(KEY), 86_400, OptionalLong.of(9));
+            case "offerWithBalance" ->
+                new OfferWithBalance(NewKey.forEnrolment(KEY), 86_400, -1_250, 5_000, "brought forward");
+            case "setCreditLimit" -> new SetCreditLimit(9, 5_000);
             case "rotateKey" -> new Operation.RotateKey(NewKey.forRotation(KEY, 7));
             case "createSpace" -> new Operation.CreateSpace("\uFEFFGärten 🌱", true);
             case "createClosedSpace" -> new Operation.CreateClosedSpace("Board", true);

@@ -107,7 +107,7 @@ final class Register<M> {
                 "a co-op contributes only its own members, and this one is of co-op " + coop);
         NewKey key = row.code(CODE);
         long credits = row.amountOrZero(CREDITS);
-        require(credits >= 0, "an opening balance is not negative");
+        require(credits >= 0, "nobody is founded in debt: bring that member in afterwards, with 'commons link invite'");
         M member = entries.addMember(new Person(row.text(MEMBER), coop, key, credits, row.isYes(STEWARD)));
         require(byKey.put(key.key(), member) == null, "an earlier row has the same key");
         String name = composed(row.text(MEMBER));

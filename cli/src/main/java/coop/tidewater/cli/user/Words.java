@@ -7,11 +7,13 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -88,6 +90,11 @@ public final class Words {
                                 harmless(batch.run().name()));
             case Operation.OfferAccount offer ->
                 "invites a member, for " + span(Duration.ofSeconds(offer.lifeSeconds()));
+            case OfferWithBalance funded ->
+                of(funded.offer(), unit) + ", with a balance of " + unit.format(funded.balance())
+                        + " and a credit limit of " + unit.format(funded.creditLimit());
+            case SetCreditLimit(long account, long limit) ->
+                "sets the credit limit of " + AccountName.of(account) + " to " + unit.format(limit);
             case Operation.Enrol enrol -> "enrols the key " + enrol.newKey().key();
             case Operation.RotateKey rotate ->
                 "changes its key to " + rotate.newKey().key();
@@ -155,6 +162,8 @@ public final class Words {
             case Change.Remove remove -> "remove node " + remove.seat();
             case Change.ScaleBudgets scale ->
                 "make every co-op's " + scale.quota().title() + " " + scale.percent() + "% of what it is";
+            case Change.SetCeiling set ->
+                "let each of the co-ops " + set.coops() + " back up to " + unit.format(set.ceiling()) + " of credit";
             case Change.SetBudget set -> "give co-op " + set.coop() + " " + of(set.budget());
             case Change.SetArchive(long account, String address) ->
                 address.isEmpty()

@@ -151,6 +151,7 @@ final class Council {
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.setFrozen(account, frozen);
             case Change.SetBudget(int coop, Budget budget) -> meter.setBudget(coop, budget);
             case Change.ScaleBudgets(Quota quota, int percent) -> meter.scaleBudgets(quota, percent);
+            case Change.SetCeiling ceiling -> CreditRules.enact(ceiling, records);
             case Change.SetArchive archive -> archives.enact(archive);
             case Change.RequireArchives(int count) -> archives.require(count);
             case Change.ReleaseHistory _ -> archives.releaseAll();
@@ -175,8 +176,9 @@ final class Council {
             case Change.Issue issue
             when records.accounts().get(issue.recipient()).isEmpty() -> Verdict.NO_SUCH_ACCOUNT;
             case Change.Issue issue ->
-                issue.amount() <= Long.MAX_VALUE - governance().supply() ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
+                issue.amount() <= CreditRules.roomInTheSupply(records) ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);
+            case Change.SetCeiling ceiling -> CreditRules.check(ceiling, records);
             case Change.SetArchive archive -> archives.check(archive);
             case Change.RequireArchives _, Change.ScaleBudgets _ -> Verdict.DONE;
             case Change.ReleaseHistory release -> archives.check(release);

@@ -76,7 +76,7 @@ final class PayRuns {
                 .isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
-        return credits.isPresent() && credits.getAsLong() <= payer.account().balance()
+        return credits.isPresent() && CreditRules.canPay(payer.account(), credits.getAsLong(), records)
                 ? Verdict.DONE
                 : Verdict.INSUFFICIENT_FUNDS;
     }

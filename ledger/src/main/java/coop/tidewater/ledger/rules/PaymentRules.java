@@ -19,6 +19,7 @@ final class PaymentRules {
     private static final long MAX_POSTDATING_SECONDS = 3_600;
 
     private final Records.Array<Account> accounts;
+    private final Records records;
     private final RequestBook requests;
     private final PayRuns runs;
     private final AccessRules accessRules;
@@ -26,6 +27,7 @@ final class PaymentRules {
 
     PaymentRules(Records records, RequestBook requests, AccessRules accessRules, PayRuns runs, long timeMillis) {
         this.runs = runs;
+        this.records = records;
         this.accounts = records.accounts();
         this.requests = requests;
         this.accessRules = accessRules;
@@ -218,11 +220,11 @@ final class PaymentRules {
         if (accounts.get(recipient).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
-        if (accounts.get(payer).orElseThrow().balance() < amount) {
+        if (!CreditRules.canPay(accounts.get(payer).orElseThrow(), amount, records)) {
             return Verdict.INSUFFICIENT_FUNDS;
         }
         accounts.change(payer, account -> account.withBalance(account.balance() - amount));
-        // The sum of all balances is the supply, which fits in a long.
+        // The positive balances together fit in a long.
         accounts.change(recipient, account -> account.withBalance(Math.addExact(account.balance(), amount)));
         return Verdict.DONE;
     }

@@ -6,7 +6,9 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PaidRequests;
@@ -71,10 +73,11 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.NameReader named -> List.of(at(Sorts.READERS, signer, named.reader()));
             case Operation.CreateSpace _, Operation.CreateClosedSpace _ -> List.of(moreRoles(signer));
             case Operation.Erase _ -> rolesOf(signer).hasMore() ? List.of(moreRoles(signer)) : List.of();
-            case Operation.OpensAccount _ ->
-                accounts.apply(signer).stream()
-                        .map(own -> at(Sorts.ACCOUNTS, own.coop(), Long.MAX_VALUE))
-                        .toList();
+            case OfferWithBalance _ ->
+                all(ofOpening(signer), Stream.of(at(Sorts.CREDIT_LINES, signer, Long.MAX_VALUE)));
+            case Operation.OpensAccount _ -> ofOpening(signer).toList();
+            case SetCreditLimit set ->
+                all(Stream.of(at(Sorts.CREDIT_LINES, signer, set.account())), ofCreditLine(set.account()));
             case Operation.Vote(long ward, Motion motion) ->
                 ofVote(ward, motion).toList();
             case Operation.Recover recover ->
@@ -82,6 +85,15 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.AddKey _, Operation.RotateKey _ -> ofPending(signer).toList();
             case Operation.DismissSteward _, Operation.SetFrozen _, Operation.OfFederation _ -> List.of();
         };
+    }
+
+    private Stream<Touch> ofOpening(long signer) {
+        return accounts.apply(signer).stream().map(own -> at(Sorts.ACCOUNTS, own.coop(), Long.MAX_VALUE));
+    }
+
+    private Stream<Touch> ofCreditLine(long account) {
+        return accounts.apply(account).flatMap(Account::creditLine).stream()
+                .map(line -> at(Sorts.CREDIT_LINES, line.steward(), account));
     }
 
     private List<Touch> ofPaying(long payer, Operation.PayRequest request) {

@@ -70,7 +70,7 @@ public sealed interface Operation {
         }
     }
 
-    sealed interface OpensAccount extends WithNewKey {
+    sealed interface OpensAccount extends WithNewKey permits Enrol, OfferAccount, OfferWithBalance, AppointSteward {
         @Override
         default boolean provesPossession(long signer) {
             return newKey().isForEnrolment();
@@ -81,6 +81,8 @@ public sealed interface Operation {
             return Subject.CREATED;
         }
     }
+
+    sealed interface OfCredit extends Operation permits SetCreditLimit {}
 
     sealed interface InSpace extends Operation {
         long space();
@@ -128,6 +130,8 @@ public sealed interface Operation {
                 Transfer.KIND,
                 Enrol.KIND,
                 OfferAccount.KIND,
+                OfferWithBalance.KIND,
+                SetCreditLimit.KIND,
                 RotateKey.KIND,
                 CreateSpace.KIND,
                 CreateClosedSpace.KIND,
@@ -321,6 +325,10 @@ public sealed interface Operation {
         private static final Duration MAX_LIFE = Duration.ofDays(90);
 
         public OfferAccount {
+            requireLife(lifeSeconds);
+        }
+
+        static void requireLife(long lifeSeconds) {
             require(
                     lifeSeconds >= 1 && lifeSeconds <= MAX_LIFE.toSeconds(),
                     "an invitation lasts from a second to 90 days");

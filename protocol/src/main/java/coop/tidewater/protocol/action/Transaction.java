@@ -41,6 +41,16 @@ public sealed interface Transaction permits Action, Payment, Ruling {
         };
     }
 
+    /** The same once its outcome is known, which names the account that an opening balance is for. */
+    default Optional<Operation.Credit> credit(Outcome outcome) {
+        return this instanceof Action action
+                        && action.operation() instanceof OfferWithBalance offer
+                        && outcome.succeeded()
+                ? Optional.of(
+                        offer.creditBetween(action.signer(), outcome.created().orElseThrow()))
+                : credit();
+    }
+
     static Transaction of(byte[] bytes) {
         return switch (new Decoder(bytes).octet()) {
             case Ruling.KIND -> Decoder.whole(bytes, Ruling::decode);

@@ -14,7 +14,7 @@ public enum Verdict {
     NO_SUCH_SPACE(2, "there is no such space"),
     NO_SUCH_POST(3, "there is no such post"),
     INSUFFICIENT_FUNDS(4, "the signer has too few credits"),
-    NOT_A_STEWARD(5, "only a steward may enrol members, or be dismissed"),
+    NOT_A_STEWARD(5, "only a steward may enrol members, set credit limits, or be dismissed"),
     NOT_INVITED(6, "the space is joined by invitation"),
     ALREADY_IN_SPACE(7, "the member is already in the space"),
     NOT_IN_SPACE(8, "the member is not in the space"),
@@ -73,6 +73,7 @@ public enum Verdict {
             64,
             "the ledger cannot tell whether that request is paid, since it is old or has a run's name; see the statement"),
     APPROVED(70, "the approval is counted, and the invoice is paid once enough officers have approved it"),
+    OVER_CEILING(120, "the co-op would back more credit than the ceiling that the federation has voted for it"),
     ALREADY_TAKEN(80, "that account does not wait for its member"),
     KEYS_CHANGED(81, "the closed space's members or keys have changed since that was sealed; seal it again"),
     WRONG_SEAL(82, "a closed space takes only sealed posts, and no other space takes them");

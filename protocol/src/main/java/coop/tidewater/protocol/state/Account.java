@@ -19,6 +19,7 @@ import java.util.OptionalLong;
  * @param key its first key, and nearly always its only one. {@link #accessAt} says who may act for it
  * @param steward whether it may enrol members into its co-op
  * @param frozen whether its actions are stopped. It keeps its credits, and can still be paid
+ * @param balance is negative only within its {@link CreditLine}
  */
 public record Account(
         PublicKey key,
@@ -45,7 +46,8 @@ public record Account(
     private static final int HAS_CHANGED_KEY = 32;
     private static final int HAS_MORE_ROLES = 64;
     private static final int HAS_TREE = 128;
-    private static final int ALL_FLAGS = 255;
+    private static final int HAS_CREDIT = 256;
+    private static final int ALL_FLAGS = 511;
 
     /**
      * The parts that an account may lack, and that then cost nothing. An ordinary transfer changes none.
@@ -60,19 +62,22 @@ public record Account(
             Collected collected,
 
             OptionalLong openedWith,
-            Optional<TreeRoot> tree) {
-        static final Extras NONE =
-                new Extras(Optional.empty(), List.of(), Collected.NONE, OptionalLong.empty(), Optional.empty());
+            Optional<TreeRoot> tree,
+            Optional<CreditLine> creditLine) {
+        static final Extras NONE = new Extras(
+                Optional.empty(), List.of(), Collected.NONE, OptionalLong.empty(), Optional.empty(), Optional.empty());
 
         private int flags() {
             return (extended.isPresent() ? EXTENDED : 0)
                     | (wards.isEmpty() ? 0 : GUARDS)
                     | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY)
                     | (openedWith.isPresent() ? HAS_CHANGED_KEY : 0)
-                    | (tree.isPresent() ? HAS_TREE : 0);
+                    | (tree.isPresent() ? HAS_TREE : 0)
+                    | (creditLine.isPresent() ? HAS_CREDIT : 0);
         }
 
-        private static Extras decode(Decoder in, int flags, PublicKey key, OptionalLong openedWith) {
+        private static Extras decode(
+                Decoder in, int flags, PublicKey key, OptionalLong openedWith, Optional<CreditLine> creditLine) {
             return flags < EXTENDED
                     ? NONE
                     : new Extras(
@@ -80,7 +85,8 @@ public record Account(
                             (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of(),
                             (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE,
                             openedWith,
-                            (flags & HAS_TREE) != 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty());
+                            (flags & HAS_TREE) != 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
+                            creditLine);
         }
 
         private void encode(Encoder out) {
@@ -175,15 +181,15 @@ public record Account(
         PublicKey first = access.keys().getFirst();
         OptionalLong openedWith =
                 first.equals(key) ? extras.openedWith : OptionalLong.of(extras.openedWith.orElse(markOf(key)));
-        return with(first, new Extras(kept, wards(), collected(), openedWith, tree()));
+        return with(first, new Extras(kept, wards(), collected(), openedWith, tree(), creditLine()));
     }
 
     public Account withWards(List<Long> newWards) {
-        return with(key, new Extras(extended(), newWards, collected(), extras.openedWith, tree()));
+        return with(key, new Extras(extended(), newWards, collected(), extras.openedWith, tree(), creditLine()));
     }
 
     public Account withCollected(Collected newCollected) {
-        return with(key, new Extras(extended(), wards(), newCollected, extras.openedWith, tree()));
+        return with(key, new Extras(extended(), wards(), newCollected, extras.openedWith, tree(), creditLine()));
     }
 
     @Override
@@ -192,7 +198,33 @@ public record Account(
     }
 
     public Account withTree(Optional<TreeRoot> root) {
-        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, root));
+        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, root, creditLine()));
+    }
+
+    public Optional<CreditLine> creditLine() {
+        return extras.creditLine;
+    }
+
+    public Account withCreditLine(Optional<CreditLine> line) {
+        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, tree(), line));
+    }
+
+    public long creditLimit() {
+        return creditLine().isEmpty() ? 0 : creditLine().get().limit();
+    }
+
+    /** The most that it can pay, unless its co-op has left or is over its ceiling. */
+    public long spendable() {
+        return Math.max(0, balance + creditLimit());
+    }
+
+    /** What it takes of its co-op's ceiling. The record has the balance plus this, which is never negative. */
+    public long backed() {
+        return backedBy(creditLine());
+    }
+
+    private static long backedBy(Optional<CreditLine> line) {
+        return line.isEmpty() ? 0 : line.get().backed();
     }
 
     private Account with(PublicKey first, Extras newExtras) {
@@ -241,18 +273,19 @@ public record Account(
         Salt salt = Salt.decode(in);
         int flags = in.varint(ALL_FLAGS);
         OptionalLong openedWith = decodeOpenedWith(in, flags);
+        Optional<CreditLine> line = (flags & HAS_CREDIT) != 0 ? Optional.of(CreditLine.decode(in)) : Optional.empty();
         return new Account(
                 key,
                 coop,
                 salt,
                 (flags & STEWARD) != 0,
                 (flags & FROZEN) != 0,
-                in.varint(),
+                in.varint() - backedBy(line),
                 UsedNumbers.decode(in),
                 Roles.decode(in, (flags & HAS_MORE_ROLES) != 0),
                 Usage.decode(in),
                 LineChain.decode(in),
-                Extras.decode(in, flags, key, openedWith));
+                Extras.decode(in, flags, key, openedWith, line));
     }
 
     private static OptionalLong decodeOpenedWith(Decoder in, int flags) {
@@ -274,7 +307,10 @@ public record Account(
         if (extras.openedWith.isPresent()) {
             out.fixed64(extras.openedWith.getAsLong());
         }
-        used.encode(out.varint(balance));
+        if (extras.creditLine.isPresent()) {
+            extras.creditLine.get().encode(out);
+        }
+        used.encode(out.varint(balance + backed()));
         roles.encode(out);
         usage.encode(out);
         lines.encode(out);

@@ -8,10 +8,12 @@ import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
 import java.util.Optional;
 
 /** What the operators can decide together. */
@@ -28,6 +30,7 @@ public sealed interface Change {
             case 5 -> new SetFrozen(in.varint(), in.flag());
             case 6 -> new SetBudget(in.varint(Seat.MAX_ID), Budget.decode(in));
             case 7 -> new ScaleBudgets(in.choice(Quota.values()), in.varint(ScaleBudgets.MAX_PERCENT));
+            case 8 -> new SetCeiling(in.list(Roster.MAX_SEATS, coop -> coop.varint(Seat.MAX_ID)), in.varint());
             case 20 -> new SetArchive(in.varint(), in.text(Archives.Archive.MAX_ADDRESS_BYTES));
             case 21 -> new RequireArchives(in.varint(Archives.MAX_LISTED));
             case 22 -> new ReleaseHistory();
@@ -98,6 +101,22 @@ public sealed interface Change {
         @Override
         public void encode(Encoder out) {
             budget.encode(out.octet(6).varint(coop));
+        }
+    }
+
+    /** How much credit each of these co-ops may back. One that backs more keeps its debts, and none of them can grow. */
+    record SetCeiling(List<Integer> coops, long ceiling) implements Change {
+        public SetCeiling {
+            require(
+                    !coops.isEmpty()
+                            && coops.equals(coops.stream().sorted().distinct().toList()),
+                    "a ceiling is for some co-ops, in ascending order");
+            require(ceiling >= 0, "a ceiling is written without a minus");
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(8).list(coops, (coop, into) -> into.varint(coop)).varint(ceiling);
         }
     }
 

@@ -10,10 +10,16 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
 
 /** What a co-op may consume, and what its accounts have consumed. Its number is the id of its seat. */
-public record Coop(Budget budget, Usage usage, Unarchived unarchived, Heaviest heaviest, Optional<TreeRoot> tree)
+public record Coop(
+        Budget budget, Usage usage, Unarchived unarchived, Heaviest heaviest, Optional<TreeRoot> tree, Backing backing)
         implements StateRecord {
-    public static final Coop NEW =
-            new Coop(Budget.BASE, Usage.NONE, Unarchived.NONE, new Heaviest(0, Quota.MEMORY, 0, 0), Optional.empty());
+    public static final Coop NEW = new Coop(
+            Budget.BASE,
+            Usage.NONE,
+            Unarchived.NONE,
+            new Heaviest(0, Quota.MEMORY, 0, 0),
+            Optional.empty(),
+            Backing.NONE);
 
     /**
      * The account that has lately come nearest to one of its own limits, so that a steward can see whom to talk to. It
@@ -45,19 +51,24 @@ public record Coop(Budget budget, Usage usage, Unarchived unarchived, Heaviest h
     }
 
     public Coop withBudget(Budget changed) {
-        return new Coop(changed, usage, unarchived, heaviest, tree);
+        return new Coop(changed, usage, unarchived, heaviest, tree, backing);
     }
 
     public Coop withUsage(Usage changed) {
-        return new Coop(budget, changed, unarchived, heaviest, tree);
+        return new Coop(budget, changed, unarchived, heaviest, tree, backing);
     }
 
     public Coop withUnarchived(Unarchived changed) {
-        return new Coop(budget, usage, changed, heaviest, tree);
+        return new Coop(budget, usage, changed, heaviest, tree, backing);
     }
 
     public Coop withTree(Optional<TreeRoot> root) {
-        return new Coop(budget, usage, unarchived, heaviest, root);
+        return new Coop(budget, usage, unarchived, heaviest, root, backing);
+    }
+
+    /** Only for one that has its tree, which comes first in the record. */
+    public Coop withBacking(Backing changed) {
+        return new Coop(budget, usage, unarchived, heaviest, tree, changed);
     }
 
     public static Coop decode(Decoder in) {
@@ -66,7 +77,8 @@ public record Coop(Budget budget, Usage usage, Unarchived unarchived, Heaviest h
                 Usage.decode(in),
                 Unarchived.decode(in),
                 new Heaviest(in.varint(), in.choice(Quota.values()), in.varint(), in.varint()),
-                in.remaining() > 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty());
+                in.remaining() > 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
+                in.remaining() > 0 ? Backing.decode(in) : Backing.NONE);
     }
 
     @Override
@@ -79,5 +91,8 @@ public record Coop(Budget budget, Usage usage, Unarchived unarchived, Heaviest h
                 .varint(heaviest.percent)
                 .varint(heaviest.timeMillis);
         tree.ifPresent(root -> root.encode(out));
+        if (!backing.equals(Backing.NONE)) {
+            backing.encode(out);
+        }
     }
 }

@@ -50,7 +50,7 @@ public record StatementLine(
         if (signer != NOT_SIGNED) {
             party.accept(signer);
         }
-        Optional<Operation.Credit> moved = leaf.transaction().credit();
+        Optional<Operation.Credit> moved = leaf.transaction().credit(leaf.outcome());
         if (moved.isPresent() && leaf.outcome().succeeded()) {
             Operation.Credit credit = moved.get();
             if (!credit.isIssued() && credit.payer() != signer) {
@@ -69,7 +69,7 @@ public record StatementLine(
         long signer = signerOf(leaf);
         long number = signer == account ? ((Action) leaf.transaction()).number() : NOT_SIGNED;
         Verdict verdict = leaf.outcome().verdict();
-        Operation.Credit credit = leaf.transaction().credit().orElse(null);
+        Operation.Credit credit = leaf.transaction().credit(leaf.outcome()).orElse(null);
         if (credit == null || (account != credit.payer() && account != credit.recipient())) {
             return new StatementLine(position, timeMillis, number, verdict, Flow.NONE, 0, 0, "");
         }

@@ -4,6 +4,7 @@ import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PaidRequests;
@@ -51,6 +52,10 @@ public final class Sorts {
     public static final Sort<Long, PublicKey> READERS =
             byNumber(48, Owner.Kind.ACCOUNT, PublicKey::decode, PublicKey::encode);
 
+    /** Those that a steward has set, by account. They are not in the co-op's tree, which every member may read. */
+    public static final Sort<Long, CreditLine> CREDIT_LINES =
+            byNumber(25, Owner.Kind.ACCOUNT, CreditLine::decode, CreditLine::encode);
+
     /** By account. Moderators and admins are among them. */
     public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
     /** By account, with the admins. */
@@ -73,6 +78,7 @@ public final class Sorts {
             REQUESTS_SUMMARY,
             REQUESTS,
             READERS,
+            CREDIT_LINES,
             MEMBERS,
             MODERATORS,
             LISTINGS,

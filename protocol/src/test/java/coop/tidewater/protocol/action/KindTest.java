@@ -15,9 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** What the compiler cannot ask of a new kind of operation. */
 class KindTest {
-    private static final List<Class<?>> RECORDS = Stream.of(Operation.class.getClasses())
-            .filter(nested -> nested.isRecord() && Operation.class.isAssignableFrom(nested))
-            .toList();
+    private static final List<Class<?>> RECORDS =
+            recordsOf(Operation.class).distinct().toList();
 
     @Test
     void everyKindIsFoundByItsTag() throws IllegalAccessException {
@@ -39,10 +38,10 @@ class KindTest {
         String document = Files.readString(Path.of("../docs/PROTOCOL.md"));
         String table = document.substring(document.indexOf("| | Operation |"), document.indexOf("Change    ="));
         String library = Files.readString(Path.of("../web/src/actions.ts"));
-        String codec = library.substring(library.indexOf("const WireOperation"));
+        String codec = library.substring(library.indexOf("const WireOperation")).replaceAll("\\s", "");
 
         assertThat(Operation.kinds().stream().map(Kind::tag))
-                .allMatch(tag -> table.contains("\n| " + tag + " |") && codec.contains(": [" + tag + ","));
+                .allMatch(tag -> table.contains("\n| " + tag + " |") && codec.contains(":[" + tag + ","));
     }
 
     @Test
@@ -58,5 +57,11 @@ class KindTest {
     private static Stream<Class<?>> having(Predicate<RecordComponent> part) {
         return RECORDS.stream()
                 .filter(record -> Stream.of(record.getRecordComponents()).anyMatch(part));
+    }
+
+    private static Stream<Class<?>> recordsOf(Class<?> type) {
+        return type.isRecord()
+                ? Stream.of(type)
+                : Stream.of(type.getPermittedSubclasses()).flatMap(KindTest::recordsOf);
     }
 }

@@ -105,7 +105,7 @@ public final class Json {
         ObjectNode json = object().put("position", inclusion.position()).put("outcome", slug(outcome.verdict()));
         putDetails(outcome, json);
         transaction.actor().ifPresent(account -> json.put("signer", AccountName.of(account)));
-        transaction.credit().ifPresent(credit -> {
+        transaction.credit(outcome).ifPresent(credit -> {
             if (!credit.isIssued()) {
                 json.put("payer", AccountName.of(credit.payer()));
             }

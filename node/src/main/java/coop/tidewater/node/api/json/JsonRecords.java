@@ -19,6 +19,7 @@ import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Post;
@@ -93,6 +94,7 @@ final class JsonRecords {
         return switch (value) {
             case Enum<?> role -> json.put("role", Json.slug(role));
             case PublicKey key -> json.put("namedBy", key.toString());
+            case CreditLine line -> json.put("creditLimit", line.limit()).put("backed", line.backed());
             case Listing listing -> json.put("role", listing.isBan() ? "banned" : "invited");
             case List<?> rents -> json.set("rents", Json.array(rents, rent -> rent((Tenancy) rent)));
             default -> json;
@@ -117,6 +119,7 @@ final class JsonRecords {
                 .put("steward", account.steward())
                 .put("frozen", account.frozen())
                 .put("balance", account.balance())
+                .put("creditLimit", account.creditLimit())
                 .put("nextNumber", account.used().next())
                 .put("chain", Json.hex(account.lines()::encode))
                 .set("usage", usage(account.usage()))
@@ -154,6 +157,8 @@ final class JsonRecords {
     private static ObjectNode coop(Coop coop) {
         Coop.Heaviest heaviest = coop.heaviest();
         ObjectNode json = Json.object()
+                .put("creditCeiling", coop.backing().ceiling())
+                .put("creditBacked", coop.backing().backed())
                 .set("budget", budget(coop.budget()))
                 .set(
                         "usage",
@@ -277,6 +282,10 @@ final class JsonRecords {
             case Change.RequireArchives(int count) -> Json.object().put("count", count);
             case Change.ReleaseHistory _ -> Json.object();
             case Change.SetBudget set -> Json.object().put("coop", set.coop()).set("budget", budget(set.budget()));
+            case Change.SetCeiling set ->
+                Json.object()
+                        .put("creditCeiling", set.ceiling())
+                        .set("coops", Json.array(set.coops(), JsonNodeFactory.instance::numberNode));
             case Change.ScaleBudgets scale ->
                 Json.object().put("quota", scale.quota().slug()).put("percent", scale.percent());
             case Change.Issue issue ->

@@ -82,6 +82,7 @@ public final class Target {
                     case "accounts/*/action" -> new Request.EntryOf(account(name), parameter("number", 0));
                     case "accounts/*/card" -> read(new Query.OfCard(account(name)));
                     case "accounts/*/readers" -> list(Sorts.READERS, account(name));
+                    case "accounts/*/credit-lines" -> list(Sorts.CREDIT_LINES, account(name));
                     case "entries/*" -> new Request.EntryAt(number(name));
                     case "spaces/*" -> read(new Query.OfSpace(number(name)));
                     case "spaces/*/newest-post" -> read(new Query.OfNewestPost(number(name)));
