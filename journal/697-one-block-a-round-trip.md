@@ -11,4 +11,4 @@ A node asks ahead only up to a height that more peers claim than can be lying, s
 | **Only while the node's own event log is further ahead than the graph's depth** | The node then knows by itself that there are more blocks |
 
 Before this change, `oldLedgersWaitForOneSoundNode` failed once with "sealed history is lost". Three of its four nodes get old shards back, which is beyond the fault bound, and the audit then withholds a seat.
-It passes now, but **the cause was not found**. The run may have ended before the period had been coded again from the one whole copy.
+[700](700-pruning-overtook-the-repair-of-shards.md) has the cause.

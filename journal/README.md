@@ -149,6 +149,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [740](740-a-read-error-cost-a-seat-its-shards.md) A read error that passed cost a seat its shards
 - [history-1](history-1-shards-over-a-thin-link.md) Open: shards come too slowly over a thin link
 - [697](697-one-block-a-round-trip.md) Old ledgers fetched one block a round trip from the only sound one
+- [700](700-pruning-overtook-the-repair-of-shards.md) Pruning overtook the repair of shards
 
 ## Operating a network
 

@@ -93,7 +93,10 @@ final class Checkpointer {
         manifest = shelve();
         vault.pruner().checkpointed(state, bodyBytesSinceCheckpoint + blocks * History.HEADER_BYTES);
         index.forgetBelow(vault.pruner().firstKeptHeight());
-        vault.lines().prune(state.certifiedGovernance().archives().released().height());
+        if (!vault.pruner().isPaused()) {
+            vault.lines()
+                    .prune(state.certifiedGovernance().archives().released().height());
+        }
         sinceCheckpoint = new Batch();
         bodyBytesSinceCheckpoint = 0;
     }

@@ -87,6 +87,11 @@ public final class LedgerView implements SealingView {
     }
 
     @Override
+    public void pausePruning(boolean isPaused) {
+        ledger.vault().pruner().pause(isPaused);
+    }
+
+    @Override
     public WholeCopy wholeCopy(ArchiveSource archives, ListableStore store, Runnable rest) {
         return new OwnCopy(ledger, archives, store, rest);
     }

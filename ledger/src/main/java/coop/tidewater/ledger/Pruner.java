@@ -46,6 +46,7 @@ final class Pruner {
 
     private long keptBytes;
     private long firstKeptHeight;
+    private volatile boolean isPaused;
 
     Pruner(Store store, WriteBehind disk, SnapshotStore shelf, long maxBytes) {
         this.store = store;
@@ -69,11 +70,22 @@ final class Pruner {
         prunePosts(atCheckpoint, released.pages());
     }
 
+    /** Any thread may call it. */
+    void pause(boolean paused) {
+        isPaused = paused;
+    }
+
+    boolean isPaused() {
+        return isPaused;
+    }
+
     void checkpointed(State state, long bytes) {
         BlockHeader block = state.anchor().header();
         Reach released = state.certifiedGovernance().archives().released();
         count(block.height(), bytes);
-        Reach unwanted = unwanted(state.certifiedGovernance().archives(), block.timeMillis());
+        Reach unwanted = isPaused
+                ? new Reach(0, 0)
+                : unwanted(state.certifiedGovernance().archives(), block.timeMillis());
         pruneBlocks(
                 block.height(),
                 unwanted.height(),

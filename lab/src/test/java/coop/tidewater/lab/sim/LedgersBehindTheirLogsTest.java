@@ -28,6 +28,17 @@ class LedgersBehindTheirLogsTest {
         check(withOldLedgers(THREE, copiedSeconds, 10).during(10, 16, new Crash(List.of(3), false)), 10);
     }
 
+    /** One shard of each stripe is left, and two are needed. With this seed the ledgers reach their limit just as they come back. */
+    @Test
+    void wholeCopiesStayUntilTheShardsAreCodedAgain() {
+        Script script = new Script(4, 32)
+                .during(0.001, 0.002, new Backup(THREE))
+                .during(10, 11, new LostDisk(THREE, LostDisk.Loss.OLD_LEDGER))
+                .during(10, 16, new Crash(List.of(3), false));
+
+        assertThat(script.run(28).violations()).isEmpty();
+    }
+
     /** It came back by a snapshot once the first blocks were released, so it can give the others nothing but a snapshot. */
     @Test
     void alsoIfThatNodeLacksTheBlocksWhichWereReleased() {

@@ -29,6 +29,9 @@ public interface SealingView {
     /** How many pages it is still fetching from its peers. */
     int pagesLacking();
 
+    /** Whether the ledger is to drop nothing of its whole copy for now, even what is released and beyond its limit. */
+    void pausePruning(boolean isPaused);
+
     /** @param archives for what is released and not on this disk. The store is for drafts, and it rests before each read */
     WholeCopy wholeCopy(ArchiveSource archives, ListableStore store, Runnable rest);
 }

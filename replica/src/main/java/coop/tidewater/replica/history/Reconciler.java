@@ -64,6 +64,9 @@ public final class Reconciler {
     /** Readers that are a moment behind still find the edition before. */
     private static final int GRACE_MILLIS = 2_000;
 
+    /** The ledger's disk must not fill up because the shards' disk is full, or a period is lost. */
+    private static final long MAX_PRUNING_PAUSE_MILLIS = 3_600_000;
+
     /** The work on one period. */
     private static final class Task {
         /** The height of the edition or the seal that it is for. */
@@ -101,6 +104,7 @@ public final class Reconciler {
     private long scrubMillis;
     private int lastPagesLacking;
     private long textsMovedMillis;
+    private long lastSoundMillis;
 
     public Reconciler(
             int self,
@@ -127,6 +131,8 @@ public final class Reconciler {
         this.survey = new ShelfSurvey(self, shelf);
         // Or a node that is often restarted would read the same periods every time.
         this.scrubbed = random.nextInt(Integer.MAX_VALUE);
+        this.lastSoundMillis = clock.nowMillis();
+        pausePruningIf(true);
     }
 
     /** As {@link Stripes} needs it. */
@@ -151,7 +157,16 @@ public final class Reconciler {
         }
         survey.beginAgain();
         textsMovedMillis = clock.nowMillis();
+        pausePruningIf(true);
         return HistoryHealth.UNKNOWN;
+    }
+
+    /** If too many seats have lost their shards at once, the whole copies are all that a released period can be coded from again. */
+    private void pausePruningIf(boolean mayNeedWholeCopy) {
+        if (!mayNeedWholeCopy) {
+            lastSoundMillis = clock.nowMillis();
+        }
+        state.pausePruning(mayNeedWholeCopy && clock.nowMillis() - lastSoundMillis < MAX_PRUNING_PAUSE_MILLIS);
     }
 
     private HistoryHealth reconcile(Periods periods, boolean isFillingIn) {
@@ -175,7 +190,10 @@ public final class Reconciler {
                 advance(number, period);
             }
         }
-        return survey.health(failing);
+        HistoryHealth health = survey.health(failing);
+        pausePruningIf(health.awaited().isPresent()
+                || periods.sealing().open().stream().map(periods::get).anyMatch(this::isDoubted));
+        return health;
     }
 
     private Task taskFor(long number) {
