@@ -109,6 +109,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [641](641-the-state-once-off-the-heap.md) The state once, off the heap: ten million members fit, and it is no faster
 - [642](642-salts-cards-and-the-conversion.md) Salts, cards, and the conversion of version 1's state
 - [643](643-a-returning-node-fetches-what-changed.md) A returning node fetches what changed
+- [710](710-a-state-that-outgrows-memory.md) A state that outgrows memory
 
 ## Disks and coming back
 

@@ -19,7 +19,8 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
     /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
     static Optional<LoadedState> open(
             Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Committee next) {
-        var memory = new OffHeap();
+        OffHeap memory =
+                vault.store().scratchFolder().map(OffHeap::spillingInto).orElseGet(OffHeap::new);
         State state;
         try {
             state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount(), memory);

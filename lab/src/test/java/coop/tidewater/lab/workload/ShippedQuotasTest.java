@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.workload.Traffic.Kind;
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
@@ -168,7 +169,7 @@ class ShippedQuotasTest {
     }
 
     @Test
-    void holdAbusersToLittleInAYearAndAllBudgetsToHalfOfANodesMemory() {
+    void holdAbusersToLittleInAYearAndAllBudgetsToAThirdOfTheHeap() {
         Workload workload = Workload.read(WORKLOADS.resolve("abuse.json"));
         Budget largest = budgetOf(workload, 1);
         Budget median = budgetOf(workload, workload.coops() / 2);
@@ -176,14 +177,29 @@ class ShippedQuotasTest {
         assertThat(inAYear(largest.ofAccount(Quota.PERSONAL))).isLessThan(1_200_000_000L);
         assertThat(inAYear(largest.ofAccount(Quota.FAILURES))).isLessThan(300_000_000L);
         assertThat(median.memory().bytes() / Prices.MEMORY_WEIGHT).isLessThan(6_000_000);
+        assertThat(residentIfAllAreAccounts(median.memory().bytes())).isLessThan(2_000_000);
         double normalBytesAYear =
                 3600.0 * HOURS_A_YEAR * workload.phases().getFirst().rate() * ACTION_BYTES;
         assertThat((inAYear(median.business()) + inAYear(median.personal())) / normalBytesAYear)
                 .isLessThan(0.006);
-        assertThat(IntStream.rangeClosed(1, workload.coops())
-                        .mapToLong(rank -> budgetOf(workload, rank).memory().bytes())
-                        .sum())
-                .isLessThan(3_500_000_000L * Prices.MEMORY_WEIGHT);
+        long allBudgets = IntStream.rangeClosed(1, workload.coops())
+                .mapToLong(rank -> budgetOf(workload, rank).memory().bytes())
+                .sum();
+        assertThat(allBudgets).isLessThan(3_500_000_000L * Prices.MEMORY_WEIGHT);
+        assertThat(residentIfAllAreAccounts(allBudgets) + OffHeap.SECONDARY_BYTES)
+                .isLessThan((4L << 30) / 3);
+    }
+
+    @Test
+    void tenMillionAccountsStayInMemoryBesideAHeapOfThreeGigabytes() {
+        long members = Workload.read(TEN_MILLION).members();
+        assertThat(residentIfAllAreAccounts(members * Prices.ACCOUNT_BYTES))
+                .isLessThan(OffHeap.primaryBytesBeside(3L << 30));
+    }
+
+    /** {@code SpillTest} measures an account's bytes, and that all else stays within the secondary memory. */
+    private static long residentIfAllAreAccounts(long budgetBytes) {
+        return budgetBytes / Prices.ACCOUNT_BYTES * 276;
     }
 
     @Test

@@ -4,13 +4,16 @@ import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.Cells;
 import coop.tidewater.ledger.tree.OffHeap;
+import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 
 /**
- * An array of encoded records, each overwritten in place in a cell of its own. A cell begins with its record's length. If the record
- * is too long for it, the cell ends with the number of a <em>tail</em> that goes on, and so does each tail that is too short.
+ * An array of encoded records, each overwritten in place in a cell of its own. A cell begins with its record's length. Of a record
+ * that is too long for it, it holds the <em>middle</em>, where an account has what a payment changes. The front and the back lie in a
+ * chain of <em>tails</em>, which may be on the disk, and so are written only when they change.
  */
 public final class RecordCells {
     private static final int CACHE_LINE_BYTES = 64;
@@ -20,8 +23,19 @@ public final class RecordCells {
     private static final int TAIL_LINK = TAIL_BYTES - Integer.BYTES;
     private static final int NONE = -1;
 
+    // Where a long record's cell has the lengths of its front and its middle, its first tail, and the middle itself.
+    private static final int FRONT_LENGTH = 4;
+    private static final int MIDDLE_LENGTH = 8;
+    private static final int FIRST_TAIL = 12;
+    private static final int MIDDLE = 16;
+
+    /** A middle can grow by this much before the tails must change. */
+    private static final int SLACK_BYTES = 16;
+
+    private final boolean holdsAccounts;
+
     private final int cellBytes;
-    private final int cellLink;
+
     private final Cells cells;
     private final Cells tails;
     private int size;
@@ -32,10 +46,10 @@ public final class RecordCells {
     private int prefetched;
 
     public RecordCells(Table table, OffHeap memory) {
-        this.cellBytes = table == Table.ACCOUNTS ? ACCOUNT_CELL_BYTES : CELL_BYTES;
-        this.cellLink = cellBytes - Integer.BYTES;
+        this.holdsAccounts = table == Table.ACCOUNTS;
+        this.cellBytes = holdsAccounts ? ACCOUNT_CELL_BYTES : CELL_BYTES;
         this.cells = new Cells(cellBytes, Optional.of(memory));
-        this.tails = new Cells(TAIL_BYTES, Optional.of(memory));
+        this.tails = new Cells(TAIL_BYTES, Optional.of(memory.secondary()));
     }
 
     public int size() {
@@ -59,11 +73,22 @@ public final class RecordCells {
     }
 
     private void read(long number, byte[] into, int start, int length) {
-        int done = bytesInCell(length);
-        cells.read(number, Integer.BYTES, into, start, done);
-        for (int tail = NONE; done < length; done += TAIL_LINK) {
-            tail = tail == NONE ? cells.getInt(number, cellLink) : tails.getInt(tail, TAIL_LINK);
+        if (fits(length)) {
+            cells.read(number, Integer.BYTES, into, start, length);
+            return;
+        }
+        int front = cells.getInt(number, FRONT_LENGTH);
+        int middle = cells.getInt(number, MIDDLE_LENGTH);
+        readTails(number, into, start, length - middle);
+        System.arraycopy(into, start + front, into, start + front + middle, length - middle - front);
+        cells.read(number, MIDDLE, into, start + front, middle);
+    }
+
+    private void readTails(long number, byte[] into, int start, int length) {
+        int tail = cells.getInt(number, FIRST_TAIL);
+        for (int done = 0; done < length; done += TAIL_LINK) {
             tails.read(tail, 0, into, start + done, Math.min(TAIL_LINK, length - done));
+            tail = tails.getInt(tail, TAIL_LINK);
         }
     }
 
@@ -92,32 +117,69 @@ public final class RecordCells {
     private void set(long number, byte[] from, int start, int length) {
         if (Objects.checkIndex(number, size + 1L) == size) {
             cells.reserve(++size);
-        } else {
+        } else if (!fits(length(number))) {
+            if (!fits(length) && keepsTails(number, from, start, length)) {
+                return;
+            }
             freeTailsOf(number);
         }
-        int done = bytesInCell(length);
         cells.setInt(number, 0, length);
-        cells.write(number, Integer.BYTES, from, start, done);
-        for (int last = NONE; done < length; done += TAIL_LINK) {
-            int tail = takeTail();
-            tails.write(tail, 0, from, start + done, Math.min(TAIL_LINK, length - done));
-            if (last == NONE) {
-                cells.setInt(number, cellLink, tail);
-            } else {
-                tails.setInt(last, TAIL_LINK, tail);
-            }
-            last = tail;
+        if (fits(length)) {
+            cells.write(number, Integer.BYTES, from, start, length);
+            return;
         }
+        int front = holdsAccounts ? AccountCard.steadyBytesIn(from, start, length) : 0;
+        int middle = Math.min(cellBytes - MIDDLE - SLACK_BYTES, length - front);
+        byte[] ends = Arrays.copyOfRange(from, start, start + length - middle);
+        System.arraycopy(from, start + front + middle, ends, front, ends.length - front);
+        cells.setInt(number, FRONT_LENGTH, front);
+        cells.setInt(number, MIDDLE_LENGTH, middle);
+        cells.setInt(number, FIRST_TAIL, writeTails(ends));
+        cells.write(number, MIDDLE, from, start + front, middle);
     }
 
-    private int bytesInCell(int length) {
-        return length <= cellBytes - Integer.BYTES ? length : cellLink - Integer.BYTES;
+    private boolean fits(int length) {
+        return length <= cellBytes - Integer.BYTES;
+    }
+
+    /** Replaces a long record's middle, if that is all that changes. */
+    private boolean keepsTails(long number, byte[] from, int start, int length) {
+        int front = cells.getInt(number, FRONT_LENGTH);
+        var ends = new byte[bytesInTails(number)];
+        int middle = length - ends.length;
+        if (middle < 0 || middle > cellBytes - MIDDLE) {
+            return false;
+        }
+        readTails(number, ends, 0, ends.length);
+        if (!Arrays.equals(ends, 0, front, from, start, start + front)
+                || !Arrays.equals(ends, front, ends.length, from, start + front + middle, start + length)) {
+            return false;
+        }
+        cells.setInt(number, 0, length);
+        cells.setInt(number, MIDDLE_LENGTH, middle);
+        cells.write(number, MIDDLE, from, start + front, middle);
+        return true;
+    }
+
+    private int bytesInTails(long number) {
+        return length(number) - cells.getInt(number, MIDDLE_LENGTH);
+    }
+
+    /** Gives the first. */
+    private int writeTails(byte[] ends) {
+        int next = NONE;
+        for (int done = (ends.length - 1) / TAIL_LINK * TAIL_LINK; done >= 0; done -= TAIL_LINK) {
+            int tail = takeTail();
+            tails.write(tail, 0, ends, done, Math.min(TAIL_LINK, ends.length - done));
+            tails.setInt(tail, TAIL_LINK, next);
+            next = tail;
+        }
+        return next;
     }
 
     private void freeTailsOf(long number) {
-        int length = length(number);
-        int tail = length > bytesInCell(length) ? cells.getInt(number, cellLink) : NONE;
-        for (int done = bytesInCell(length); done < length; done += TAIL_LINK) {
+        int tail = cells.getInt(number, FIRST_TAIL);
+        for (int left = bytesInTails(number); left > 0; left -= TAIL_LINK) {
             int next = tails.getInt(tail, TAIL_LINK);
             tails.setInt(tail, TAIL_LINK, firstFreeTail);
             firstFreeTail = tail;

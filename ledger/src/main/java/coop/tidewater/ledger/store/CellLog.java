@@ -2,6 +2,7 @@ package coop.tidewater.ledger.store;
 
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -311,6 +312,11 @@ public final class CellLog implements Store {
     @Override
     public void forgetBelow(Table table, long key) {
         store.forgetBelow(table, key);
+    }
+
+    @Override
+    public Optional<Path> scratchFolder() {
+        return store.scratchFolder();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.store;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,6 +26,11 @@ public interface Store extends AutoCloseable {
 
     /** Frees the space of the records below this key, as far as that is cheap. Any of them may remain. */
     void forgetBelow(Table table, long key);
+
+    /** Where files may go that need not outlive the process; empty if it has no disk. */
+    default Optional<Path> scratchFolder() {
+        return Optional.empty();
+    }
 
     /** About how much room the records from this key on take. */
     long bytesFrom(Table table, long key);

@@ -3,23 +3,51 @@ package coop.tidewater.ledger.tree;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
+import coop.tidewater.ledger.store.StoreException;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Memory outside the heap, which is freed all at once. It is asked for in huge pages: a block touches tens of thousands of places that lie
  * far apart, and each would otherwise miss the processor's table of pages too.
+ *
+ * <p>Beyond a limit it maps files that have no name. The system keeps as much of those in memory as it has room for, so no state is too
+ * large for the machine.
  */
 @SuppressWarnings("restricted")
 public final class OffHeap implements AutoCloseable {
     private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final int PAGE_BYTES = 4 << 10;
+    private static final int MADV_RANDOM = 1;
     private static final int MADV_HUGEPAGE = 14;
+
+    /** What a node may take of a machine of 8 GB. */
+    public static final long PROCESS_BYTES = 7_000_000_000L;
+
+    /** For the collector's tables, compiled code, RocksDB and the sockets' buffers. */
+    public static final long RUNTIME_BYTES = 750_000_000;
+
+    /** For all but the accounts' cells and hashes. It holds a million spaces. */
+    public static final long SECONDARY_BYTES = 224 << 20;
+
+    /** A larger heap means a larger machine. */
+    private static final long MAX_USUAL_HEAP_BYTES = 4L << 30;
 
     /** Loaded only once a state is large. */
     private static final class Libc {
@@ -36,26 +64,104 @@ public final class OffHeap implements AutoCloseable {
         }
     }
 
+    private final Optional<Path> spillFolder;
+    private final @Nullable OffHeap secondary;
+    private final long maxResidentBytes;
+    private long residentBytes;
+
+    /** What is left of the last huge page. */
+    private MemorySegment unused = MemorySegment.NULL;
+
     private @Nullable Arena arena;
     private Runnable free = () -> {};
     private volatile boolean isFreed;
 
-    /** Its contents are arbitrary: an arena's own allocation would zero it, and so fix it in small pages. */
+    /** Without a limit. */
+    public OffHeap() {
+        this(Optional.empty(), Long.MAX_VALUE, null);
+    }
+
+    private OffHeap(Optional<Path> spillFolder, long maxResidentBytes, @Nullable OffHeap secondary) {
+        this.spillFolder = spillFolder;
+        this.maxResidentBytes = maxResidentBytes;
+        this.secondary = secondary;
+    }
+
+    /** With the limits that this process's heap leaves room for. */
+    public static OffHeap spillingInto(Path folder) {
+        return spillingInto(folder, primaryBytesBeside(Runtime.getRuntime().maxMemory()), SECONDARY_BYTES);
+    }
+
+    public static OffHeap spillingInto(Path folder, long primaryBytes, long secondaryBytes) {
+        return new OffHeap(Optional.of(folder), primaryBytes, new OffHeap(Optional.of(folder), secondaryBytes, null));
+    }
+
+    public static long primaryBytesBeside(long heapBytes) {
+        return heapBytes > MAX_USUAL_HEAP_BYTES
+                ? heapBytes
+                : PROCESS_BYTES - RUNTIME_BYTES - SECONDARY_BYTES - heapBytes;
+    }
+
+    /** Memory with a limit of its own, so that nothing else can crowd out the accounts. It is freed with this. */
+    public OffHeap secondary() {
+        return secondary == null ? this : secondary;
+    }
+
+    /** How much the system cannot take back. */
+    public synchronized long residentBytes() {
+        return residentBytes + (secondary == null ? 0 : secondary.residentBytes());
+    }
+
+    /** Its contents are arbitrary. */
     @SuppressWarnings("MustBeClosedChecker") // The cleaner closes it, if nobody does.
     synchronized MemorySegment allocate(long bytes) {
         if (arena == null) {
             arena = Arena.ofShared();
             free = Libc.CLEANER.register(this, arena::close)::clean;
         }
-        long wholeBytes = Math.ceilDiv(bytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
-        var start = (MemorySegment) call(Libc.ALLOCATE, HUGE_PAGE_BYTES, wholeBytes);
+        if (bytes % HUGE_PAGE_BYTES == 0) {
+            return hugePages(bytes, arena);
+        }
+        if (unused.byteSize() < bytes) {
+            unused = hugePages(Math.ceilDiv(bytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES, arena);
+        }
+        MemorySegment given = unused.asSlice(0, bytes);
+        unused = unused.asSlice(bytes);
+        return given;
+    }
+
+    /** An arena's own allocation would zero them, and so fix them in small pages. */
+    private MemorySegment hugePages(long bytes, Arena owner) {
+        if (bytes > maxResidentBytes - residentBytes) {
+            return advised(mapped(spillFolder.orElseThrow(), bytes, owner), MADV_RANDOM);
+        }
+        var start = (MemorySegment) call(Libc.ALLOCATE, HUGE_PAGE_BYTES, bytes);
         if (start.address() == 0) {
             throw new OutOfMemoryError("the machine has no memory left for the ledger's state");
         }
-        if (System.getProperty("os.name").equals("Linux")) {
-            call(Libc.ADVISE, start, wholeBytes, MADV_HUGEPAGE);
+        residentBytes += bytes;
+        return advised(start.reinterpret(bytes, owner, address -> call(Libc.FREE, address)), MADV_HUGEPAGE);
+    }
+
+    /** The file is filled first, so that a full disk shows here; and a page at a time, or the system would write back larger units. */
+    private static MemorySegment mapped(Path folder, long bytes, Arena owner) {
+        Path name = folder.resolve("spill-" + UUID.randomUUID());
+        try (var file = FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
+            var zeros = ByteBuffer.allocate(PAGE_BYTES);
+            for (long filled = 0; filled < bytes; ) {
+                filled += file.write(zeros.clear());
+            }
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, owner);
+        } catch (IOException e) {
+            throw new StoreException("cannot write in " + folder, e);
         }
-        return start.reinterpret(bytes, arena, address -> call(Libc.FREE, address));
+    }
+
+    private static MemorySegment advised(MemorySegment pages, int advice) {
+        if (System.getProperty("os.name").equals("Linux")) {
+            call(Libc.ADVISE, pages, pages.byteSize(), advice);
+        }
+        return pages;
     }
 
     private static Object call(MethodHandle function, Object... arguments) {
@@ -73,7 +179,10 @@ public final class OffHeap implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        isFreed = arena != null;
+        if (secondary != null) {
+            secondary.close();
+        }
+        isFreed = arena != null || (secondary != null && secondary.isFreed);
         free.run();
     }
 }

@@ -111,6 +111,12 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
         }
     }
 
+    /** How many of an encoded account's first bytes no payment changes: its card, up to the salted hash of its access. */
+    public static int steadyBytesIn(byte[] bytes, int start, int length) {
+        var in = new Decoder(bytes, start, length);
+        return skipsCard(in) ? in.position() - start - Hash.BYTES : 0;
+    }
+
     /** @param saltedAccess present if the whole access is wanted */
     public static AccountCard ofLeaf(byte[] leaf, Optional<byte[]> saltedAccess) {
         var in = new Decoder(leaf);
