@@ -62,6 +62,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [351](351-spot-checks.md) Spot checks of what is taken on trust
 - [630](630-signatures-in-batches.md) Signatures are checked in batches
 - [631](631-shares-the-log-and-a-warm-start.md) Shares, the event log, and a warm start
+- [741](741-links-that-survive-a-slow-peer.md) Links that survive a slow peer
 - [622](622-lean-events.md) Lean events
 
 ## Admission, forwarding and overload

@@ -14,6 +14,7 @@ public final class PeerTraffic extends ChannelDuplexHandler {
     public final LongAdder receivedBytes = new LongAdder();
     public final LongAdder receivedMessages = new LongAdder();
     public final LongAdder linksOpened = new LongAdder();
+    public final LongAdder linksResumed = new LongAdder();
     public final LongAdder linksRefused = new LongAdder();
     public final LongAdder linksOverflowed = new LongAdder();
     public final LongAdder malformedMessages = new LongAdder();
