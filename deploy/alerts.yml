@@ -32,7 +32,7 @@ groups:
         for: 15m
         labels: {severity: page}
         annotations:
-          summary: "The node is still catching up, or has no seat. 'commons status' says what it waits for."
+          summary: "The node is still catching up, is stalled, or has no seat. 'commons status' says what it waits for."
 
       - alert: CommonsNodeNotBack
         expr: commons_back == 0 and commons_serving == 1
@@ -42,7 +42,7 @@ groups:
           summary: "The node still lacks some history that only the nodes keep. Nobody should replace a disk or leave until it is back."
 
       - alert: CommonsNoNewBlocks
-        expr: changes(commons_certified_height[2m]) == 0 and commons_serving == 1
+        expr: commons_phase{phase="stalled"} == 1
         for: 2m
         labels: {severity: page}
         annotations:

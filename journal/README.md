@@ -258,6 +258,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [361](361-limits-and-stages.md) Scenarios with limits, and the stages of the wait
 - [586](586-busy-hosts.md) Busy hosts
 - [690](690-whole-nodes-in-the-simulator.md) Whole nodes in the simulator
+- [751](751-one-lifecycle.md) One lifecycle, and nodes that said `serving` while 200 blocks behind
 - [698](698-more-traffic-on-a-weak-uplink.md) More traffic in `weak-uplink`. Open
 - [699](699-planted-bugs-that-survived.md) Planted bugs that survived the new order
 - [691](691-version-2-on-three-hundred-real-nodes.md) Version 2 on three hundred real nodes

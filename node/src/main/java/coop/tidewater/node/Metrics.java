@@ -5,6 +5,7 @@ import coop.tidewater.node.api.Host;
 import coop.tidewater.node.api.SeatHealth;
 import coop.tidewater.node.net.PeerTraffic;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.verifier.VectorUnit;
@@ -29,10 +30,6 @@ record Metrics(PrometheusRegistry registry) {
         watchProcess();
         new QuotaMetrics(ledger, registry).register();
         watchReplica(parts.loop(), tally);
-        gauge(
-                "commons_halted",
-                "1 if the node has halted",
-                () -> parts.threads().isStopped() ? 1 : 0);
         gauge("commons_log_backlog_bytes", "Events not yet in the log", parts.log()::backlogBytes);
         gauge("commons_events_unapplied", "Events with payload not yet applied", parts.signatures()::eventsHeld);
         gauge(
@@ -95,10 +92,25 @@ record Metrics(PrometheusRegistry registry) {
 
     /** What the alerts in deploy/ need. */
     void watchHealth(Host host, Ledger ledger, Path dataFolder) {
+        GaugeWithCallback.builder()
+                .name("commons_phase")
+                .help("1 for the phase that the node's status names")
+                .labelNames("phase")
+                .callback(report -> {
+                    NodeStatus.Phase now = host.status().phase();
+                    for (NodeStatus.Phase phase : NodeStatus.Phase.values()) {
+                        report.call(phase == now ? 1 : 0, phase.words().replace(' ', '-'));
+                    }
+                })
+                .register(registry);
+        gauge(
+                "commons_halted",
+                "1 if the node has halted",
+                () -> host.status().phase() == NodeStatus.Phase.HALTED ? 1 : 0);
         gauge(
                 "commons_serving",
-                "1 if the node answers clients",
-                () -> host.status().isServing() ? 1 : 0);
+                "1 if the node answers reads and gives receipts",
+                () -> host.status().givesReceipts() ? 1 : 0);
         gauge(
                 "commons_back",
                 "1 if the node also gets new blocks, and has its copy of every block and post that is not released",

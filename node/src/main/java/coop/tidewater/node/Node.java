@@ -83,8 +83,7 @@ public final class Node implements AutoCloseable {
         this.clock = tap.clock(platform.clock());
         this.connections = platform.connect(this);
         this.loop = new ReplicaLoop(config.id(), threads, clock, tap, connections::wake);
-        this.host = tap.host(
-                new ReplicaHost(platform, config.id(), config.otherNodes(), loop, threads, connections::relay, keeper));
+        this.host = tap.host(new ReplicaHost(platform, config.otherNodes(), loop, threads, connections::relay, keeper));
     }
 
     /**
@@ -154,7 +153,7 @@ public final class Node implements AutoCloseable {
                 threads::isStopped,
                 mark -> loop.post(replica -> replica.synced(mark)),
                 lastSigned,
-                data::ownEventIsDurable);
+                () -> data.declare(DataFolder.Origin.CONTINUED));
         var spotChecker = new SpotChecker(network, config.id(), platform.random(), (event, reason) -> {
             forged.complete(event);
             threads.halt(reason);
@@ -249,7 +248,7 @@ public final class Node implements AutoCloseable {
     }
 
     private void halted(String reason, DataFolder data) {
-        if (threads.isStartingAgain()) {
+        if (state() == Lifecycle.State.RESTARTING) {
             LOG.log(WARNING, "stopping to start again: " + reason);
             connections.hangUp(Optional.empty());
             return;
@@ -273,14 +272,19 @@ public final class Node implements AutoCloseable {
 
     /** For a node that has stopped, and is left to its operator. */
     void stayHalted() {
-        if (threads.isStartingAgain()) {
-            threads.stayHalted();
+        if (state() == Lifecycle.State.RESTARTING) {
             LOG.log(ERROR, "HALTED: " + threads.haltReason().orElseThrow());
         }
+        loop.lifecycle().settle(Lifecycle.State.HALTED);
     }
 
-    boolean hasStopped() {
-        return threads.haltReason().isPresent();
+    /** For one that has stopped, and is to start again once its disk has room. */
+    void awaitRoom() {
+        loop.lifecycle().settle(Lifecycle.State.AWAITING_ROOM);
+    }
+
+    Lifecycle.State state() {
+        return loop.lifecycle().state();
     }
 
     /** What was thrown, if that is why the node has halted. */

@@ -7,7 +7,6 @@ import coop.tidewater.node.api.SeatHealth;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.protocol.api.NodeStatus;
-import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;
@@ -23,7 +22,7 @@ import java.util.random.RandomGenerator;
 /** The replica as the API sees it, from other threads. */
 record ReplicaHost(
         Platform platform,
-        int id,
+
         List<String> otherNodes,
         ReplicaLoop loop,
         Threads threads,
@@ -32,22 +31,7 @@ record ReplicaHost(
         implements Host {
     @Override
     public NodeStatus status() {
-        Optional<String> halt = threads.haltReason();
-        Optional<Progress> progress = loop.progress();
-        Optional<String> waitingFor = progress.isEmpty()
-                ? Optional.of("its event log")
-                : progress.get().waitingFor();
-        // A node that halts closes its links, and its progress is the last from before.
-        Optional<Progress> linked = progress.filter(_ -> halt.isEmpty());
-        Phase stopped = threads.isStartingAgain() ? Phase.STARTING : Phase.HALTED;
-        return new NodeStatus(
-                id,
-                halt.isPresent() ? stopped : loop.phase(),
-                halt.or(() -> waitingFor.map("waiting for "::concat)).orElse(""),
-                linked.map(Progress::peersConnected).orElse(0),
-                linked.map(Progress::signers).orElse(0),
-                progress.map(Progress::round).orElse(0L),
-                progress.map(Progress::eventsHeld).orElse(0));
+        return loop.lifecycle().status();
     }
 
     @Override

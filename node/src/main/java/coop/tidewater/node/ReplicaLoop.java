@@ -1,15 +1,12 @@
 package coop.tidewater.node;
 
 import coop.tidewater.node.net.Mesh;
-import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Progress;
-import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.wire.Message;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -27,9 +24,6 @@ final class ReplicaLoop implements Mesh.Listener {
     /** The process may have been paused in that tick. */
     private static final int MAX_INPUT_MILLIS = 1_000;
 
-    /** Even an idle network makes a block every few seconds. Clients take an answer of this age for out of date. */
-    static final Duration STALLED_AFTER = Duration.ofSeconds(30);
-
     private static final int PROGRESS_MILLIS = 20;
     /** While inputs keep coming they are gathered for this long, since waking for each costs as much as handling it. */
     private static final long GATHER_NANOS = 1_000_000;
@@ -42,13 +36,11 @@ final class ReplicaLoop implements Mesh.Listener {
     private final Runnable posted;
     private final StageTimer stages;
     private final SeatWatch seats;
+    private final Lifecycle lifecycle;
     private final StageMetrics stageMetrics = new StageMetrics();
     private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
-    private volatile Phase phase = Phase.STARTING;
     private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
-    private volatile long lastBlockMillis;
-    private long caughtUpHeight = Long.MAX_VALUE;
     private long progressDueMillis;
     private Consumer<Replica> visitor = _ -> {};
     private long lastTakenNanos = System.nanoTime();
@@ -58,6 +50,7 @@ final class ReplicaLoop implements Mesh.Listener {
         this.tap = tap;
         this.threads = threads;
         this.clock = clock;
+        this.lifecycle = new Lifecycle(self, threads, clock);
         this.replicaClock = new SteppedClock(clock);
         this.stages = new StageTimer(replicaClock);
         this.seats = new SeatWatch(self, replicaClock::nowMillis);
@@ -94,12 +87,8 @@ final class ReplicaLoop implements Mesh.Listener {
         return Optional.ofNullable(progress);
     }
 
-    Phase phase() {
-        // A node whose seat was removed while it was silent is never told so, and looks to itself like one that is cut
-        // off.
-        boolean isStalled = admission.node() == Submission.STALLED
-                || clock.nowMillis() - lastBlockMillis > STALLED_AFTER.toMillis();
-        return phase == Phase.SERVING && isStalled ? Phase.STALLED : phase;
+    Lifecycle lifecycle() {
+        return lifecycle;
     }
 
     /** As of a moment ago. */
@@ -177,25 +166,10 @@ final class ReplicaLoop implements Mesh.Listener {
         if (clock.nowMillis() >= progressDueMillis) {
             progressDueMillis = clock.nowMillis() + PROGRESS_MILLIS;
             Progress now = replica.progress();
-            Progress before = progress;
-            if (before == null || before.certifiedHeight() != now.certifiedHeight()) {
-                lastBlockMillis = clock.nowMillis();
-            }
             progress = now;
             admission = replica.admission();
             visitor.accept(replica);
-            updatePhase(now, readableHeight.getAsLong());
-        }
-    }
-
-    /** Readers see a block only once the ledger's thread has taken its certificate, which may be well after the replica did. */
-    void updatePhase(Progress now, long readableHeight) {
-        // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
-        // One that has lost its seat too will never get them back, and its reads would only grow older.
-        if (now.isCurrent() || now.networkHeight() >= 0 || !now.isSeated()) {
-            caughtUpHeight = now.isCurrent() ? Math.min(caughtUpHeight, now.certifiedHeight()) : Long.MAX_VALUE;
-            Phase answering = now.isBack() ? Phase.SERVING : Phase.FILLING_IN;
-            phase = readableHeight >= caughtUpHeight ? answering : Phase.CATCHING_UP;
+            lifecycle.observe(now, admission.node(), readableHeight.getAsLong());
         }
     }
 
@@ -206,7 +180,10 @@ final class ReplicaLoop implements Mesh.Listener {
 
     @Override
     public void disconnected(int peer) {
-        post(peer, replica -> replica.disconnected(peer));
+        post(peer, replica -> {
+            lifecycle.heard(peer, 0);
+            replica.disconnected(peer);
+        });
     }
 
     @Override
@@ -216,7 +193,9 @@ final class ReplicaLoop implements Mesh.Listener {
             if (message instanceof Message.Share share) {
                 seats.signed(peer, share.height());
             }
-            if (!replica.sheds(message, replicaClock.nowMillis() - postedMillis)) {
+            long waitedMillis = replicaClock.nowMillis() - postedMillis;
+            lifecycle.heard(peer, waitedMillis);
+            if (!replica.sheds(message, waitedMillis)) {
                 tap.receive(replica, peer, message);
             }
             handled.run();

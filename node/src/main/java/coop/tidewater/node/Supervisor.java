@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +53,6 @@ public final class Supervisor implements AutoCloseable {
     private volatile @Nullable Node node;
 
     private volatile @Nullable NodeStatus lastStatus;
-    private boolean awaitsRoom;
     private String reported = "";
     private long reportDueMillis;
 
@@ -82,25 +80,32 @@ public final class Supervisor implements AutoCloseable {
     /** To be called a few times a second. */
     public void tend() {
         long free = freeBytes.getAsLong();
-        if (!node().hasStopped()) {
-            report(status());
-            if (free < RESERVE_BYTES) {
-                awaitsRoom = true;
-                node().halt("the disk of %s is full. Nothing is lost, and the node goes on once %d MB are free"
-                        .formatted(config.dataFolder(), 2 * RESERVE_BYTES / 1_000_000));
+        switch (node().state()) {
+            case STARTING, CATCHING_UP, SWAMPED, FILLING_IN, SERVING, STALLED -> {
+                report(status());
+                if (free < RESERVE_BYTES) {
+                    node().halt("the disk of %s is full. Nothing is lost, and the node goes on once %d MB are free"
+                            .formatted(config.dataFolder(), 2 * RESERVE_BYTES / 1_000_000));
+                    node().awaitRoom();
+                }
             }
-        } else if (free < RESERVE_BYTES) {
-            // Something else filled the disk, and a write failed.
-            awaitsRoom |= node().failure().filter(Supervisor::isOfTheDisk).isPresent();
-        } else if (awaitsRoom) {
-            if (free >= 2 * RESERVE_BYTES && canMakeFiles()) {
-                awaitsRoom = false;
-                restartAfter(_ -> "the disk has room again");
+            case RESTARTING, FAILED ->
+                node().failure().ifPresentOrElse(failure -> judge(failure, free), () -> node().stayHalted());
+            case AWAITING_ROOM -> {
+                if (free >= 2 * RESERVE_BYTES && canMakeFiles()) {
+                    restartAfter(_ -> "the disk has room again");
+                }
             }
-        } else if (node().failure().filter(this::isForLackOfRoom).isPresent()) {
-            awaitsRoom = true;
-        } else {
-            node().failure().ifPresent(this::repair);
+            case HALTED -> {}
+        }
+    }
+
+    /** A repair needs room too, so on a full disk any other failure is left for later. */
+    private void judge(Throwable failure, long free) {
+        if (free < RESERVE_BYTES ? isOfTheDisk(failure) : isForLackOfRoom(failure)) {
+            node().awaitRoom();
+        } else if (free >= RESERVE_BYTES) {
+            repair(failure);
         }
     }
 
@@ -241,8 +246,7 @@ public final class Supervisor implements AutoCloseable {
 
     /** A new stage is logged at once, and new figures every few seconds. */
     private void report(NodeStatus status) {
-        String line = status.phase().name().toLowerCase(Locale.ROOT).replace('_', ' ')
-                + (status.reason().isEmpty() ? "" : "; " + status.reason());
+        String line = status.phase().words() + (status.reason().isEmpty() ? "" : "; " + status.reason());
         boolean isDue = platform.clock().nowMillis() >= reportDueMillis;
         if (!line.equals(reported) && (isDue || !stageOf(line).equals(stageOf(reported)))) {
             LOG.log(INFO, line);

@@ -2,7 +2,6 @@ package coop.tidewater.node;
 
 import static java.lang.System.Logger.Level.ERROR;
 
-import coop.tidewater.ledger.DivergenceException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +22,6 @@ final class Threads implements AutoCloseable {
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> halt = new CompletableFuture<>();
     private volatile boolean isStopped;
-    private volatile boolean staysHalted;
     private volatile @Nullable Throwable cause;
 
     Threads(Platform platform) {
@@ -73,18 +71,6 @@ final class Threads implements AutoCloseable {
     /** What was thrown, if that is why they halted. */
     Optional<Throwable> cause() {
         return Optional.ofNullable(cause);
-    }
-
-    /** Whether they have stopped only for the node to start again, with nothing wrong. */
-    boolean isStartingAgain() {
-        return !staysHalted
-                && (cause instanceof StrandedException
-                        || (cause instanceof DivergenceException divergence && divergence.isByARescue()));
-    }
-
-    /** The node will not start again after all. */
-    void stayHalted() {
-        staysHalted = true;
     }
 
     void halt(String reason) {

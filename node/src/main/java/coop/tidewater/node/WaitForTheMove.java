@@ -48,7 +48,7 @@ final class WaitForTheMove {
             DataFolder.requireOwnedByThisUser(config.dataFolder());
             try (DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id())) {
                 if (isRestored) {
-                    data.declareRestored();
+                    data.declare(DataFolder.Origin.RESTORED);
                 }
                 if (Version.isRetired(data.version())) {
                     awaitProof(config, genesis, data);

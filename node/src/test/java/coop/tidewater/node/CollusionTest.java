@@ -55,7 +55,7 @@ class CollusionTest {
             assertThat(metric(network, "commons_halted")).isOne();
 
             // The forger samples none of its own events, so only the alarm can halt it.
-            while (!unsuspecting.hasStopped()) {
+            while (unsuspecting.threads().haltReason().isEmpty()) {
                 Thread.sleep(100);
             }
             assertThat(unsuspecting.status().reason()).contains("vouched for a forged signature");

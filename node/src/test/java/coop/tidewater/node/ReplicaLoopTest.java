@@ -2,11 +2,7 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.replica.host.Clock;
-import coop.tidewater.replica.host.Progress;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -34,35 +30,5 @@ class ReplicaLoopTest {
 
         assertThat(seen.nowMillis()).isEqualTo(5);
         assertThat(seen.nowMillis()).isEqualTo(5);
-    }
-
-    @Test
-    void aNodeAnswersOnlyOnceReadersSeeTheBlockWithWhichItCaughtUp() {
-        loop.updatePhase(currentAt(639), 633);
-        assertThat(loop.phase()).isEqualTo(Phase.CATCHING_UP);
-
-        loop.updatePhase(currentAt(645), 639);
-        assertThat(loop.phase()).isEqualTo(Phase.SERVING);
-    }
-
-    private static Progress currentAt(long height) {
-        return new Progress(
-                0,
-                height,
-                height,
-                height,
-                height,
-                3,
-                4,
-                0,
-                0,
-                0,
-                true,
-                true,
-                true,
-                false,
-                List.of(),
-                List.of(),
-                Optional.empty());
     }
 }

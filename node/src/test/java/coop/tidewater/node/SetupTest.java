@@ -143,15 +143,15 @@ class SetupTest {
     @Test
     void onlyAFoundedFolderOrOneWithAnOwnEventIsOriginal(@TempDir Path empty) throws IOException {
         try (var data = DataFolder.open(empty, network.genesis.hash(), 0)) {
-            assertThat(data.isOriginal(false)).isFalse();
+            assertThat(data.origin().remembers(false)).isFalse();
         }
         try (var data = DataFolder.open(node.data(), network.genesis.hash(), 0)) {
-            assertThat(data.isOriginal(false)).isTrue();
-            data.declareRestored();
-            assertThat(data.isOriginal(true)).isFalse();
-            data.ownEventIsDurable();
-            assertThat(data.isOriginal(true)).isTrue();
-            assertThat(data.isOriginal(false)).isFalse();
+            assertThat(data.origin().remembers(false)).isTrue();
+            data.declare(DataFolder.Origin.RESTORED);
+            assertThat(data.origin().remembers(true)).isFalse();
+            data.declare(DataFolder.Origin.CONTINUED);
+            assertThat(data.origin().remembers(true)).isTrue();
+            assertThat(data.origin().remembers(false)).isFalse();
         }
     }
 

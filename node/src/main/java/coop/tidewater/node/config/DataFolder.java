@@ -244,26 +244,40 @@ public final class DataFolder implements Closeable {
         return folder.resolve(LEDGER);
     }
 
-    /** Whether nothing speaks against taking it that the log holds the last thing that the node signed. */
-    public boolean isOriginal(boolean holdsOwnEvent) {
-        return (holdsOwnEvent || has(FOUNDED)) && !has(RESTORED);
+    /** What the folder says of its own event log. The marks are version 1's files, which that release must read until it has moved. */
+    public enum Origin {
+        /** The log lacks own events because the network, or the key, is new. */
+        NEW,
+        /** The log speaks for itself. Without an own event it may be a wiped one. */
+        CONTINUED,
+        /** The log may lack events that the node has signed. */
+        RESTORED;
+
+        /** Whether nothing speaks against taking it that the log holds the last thing that the node signed. */
+        public boolean remembers(boolean holdsOwnEvent) {
+            return this == NEW || (this == CONTINUED && holdsOwnEvent);
+        }
     }
 
-    /** Says that the log lacks own events because the network, or the key, is new. Any other such log may be a wiped one. */
-    public void declareNew() throws IOException {
-        write(FOUNDED, "This node has signed nothing yet.\n");
-        Files.deleteIfExists(folder.resolve(RESTORED));
+    public Origin origin() {
+        if (has(RESTORED)) {
+            return Origin.RESTORED;
+        }
+        return has(FOUNDED) ? Origin.NEW : Origin.CONTINUED;
     }
 
-    public void declareRestored() throws IOException {
-        write(RESTORED, "This folder may lack events that the node has signed.\n");
-    }
-
-    /** From here on the log speaks for itself. To be called before anyone has seen the event. */
-    public void ownEventIsDurable() throws IOException {
-        boolean wasNew = Files.deleteIfExists(folder.resolve(FOUNDED));
-        if (Files.deleteIfExists(folder.resolve(RESTORED)) || wasNew) {
-            FolderDisk.syncFolder(folder);
+    /** The mark of a restored folder prevails and goes last, so a crash leaves the old origin or the new. */
+    public void declare(Origin origin) throws IOException {
+        switch (origin) {
+            case RESTORED -> write(RESTORED, "This folder may lack events that the node has signed.\n");
+            case NEW -> {
+                write(FOUNDED, "This node has signed nothing yet.\n");
+                remove(RESTORED);
+            }
+            case CONTINUED -> {
+                remove(FOUNDED);
+                remove(RESTORED);
+            }
         }
     }
 
@@ -278,7 +292,7 @@ public final class DataFolder implements Closeable {
 
     /** Keeps the ledger for inspection, in place of any that was kept before, and leaves the node without one. */
     public Path setLedgerAside() throws IOException {
-        declareRestored();
+        declare(Origin.RESTORED);
         Path aside = moveAside(ledger(), delete(folder.resolve(DAMAGED_LEDGER)));
         FolderDisk.syncFolder(folder);
         return aside;
@@ -371,7 +385,11 @@ public final class DataFolder implements Closeable {
     }
 
     public void remove(RescueFile file) throws IOException {
-        if (Files.deleteIfExists(folder.resolve(file.fileName))) {
+        remove(file.fileName);
+    }
+
+    private void remove(String name) throws IOException {
+        if (Files.deleteIfExists(folder.resolve(name))) {
             FolderDisk.syncFolder(folder);
         }
     }

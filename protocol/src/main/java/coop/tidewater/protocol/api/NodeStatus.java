@@ -3,6 +3,7 @@ package coop.tidewater.protocol.api;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Locale;
 
 /**
  * What a node says of itself. Nothing proves it.
@@ -25,7 +26,11 @@ public record NodeStatus(
         /** It answers and votes, but still fetches its copy of older blocks or posts. */
         FILLING_IN,
         /** It answers from its last block, but has had no new one for long: it is cut off, or the network stands still. */
-        STALLED
+        STALLED;
+
+        public String words() {
+            return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        }
     }
 
     public NodeStatus {
@@ -37,9 +42,13 @@ public record NodeStatus(
         this(id, phase, reason, peers, signers, round, eventsHeld, Version.newest());
     }
 
-    /** Whether it answers clients. */
+    /** Whether it answers reads. */
     public boolean isServing() {
-        return isBack() || phase == Phase.FILLING_IN || phase == Phase.STALLED;
+        return givesReceipts() || phase == Phase.STALLED;
+    }
+
+    public boolean givesReceipts() {
+        return isBack() || phase == Phase.FILLING_IN;
     }
 
     /** Whether the others can count on it, for its copy of the past too. */

@@ -19,7 +19,6 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -224,7 +223,7 @@ public final class Reads {
     }
 
     public static Problem notReady(NodeStatus status) {
-        String phase = status.phase().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        String phase = status.phase().words();
         return new Problem(Code.NOT_READY, status.reason().isEmpty() ? phase : phase + "; " + status.reason());
     }
 
