@@ -17,24 +17,29 @@ export const PAGE_ON_DISK = pathToFileURL(
   join(ROOT, "node/src/main/resources/coop/tidewater/node/api/index.html"),
 ).href;
 
-export const test = base.extend<{ seats: number; foundedAt: number | undefined; isPrivate: boolean; network: Network }>(
-  {
-    seats: [4, { option: true }],
-    foundedAt: [undefined, { option: true }],
-    // Not for a test with a relay: a pass that was signed for its address is refused by the node behind it.
-    isPrivate: [false, { option: true }],
-    network: async ({ seats, foundedAt, isPrivate, browser }, use) => {
-      const network = new Network(foundedAt, isPrivate);
-      try {
-        await network.start(seats);
-        await use(network);
-      } finally {
-        for (const context of browser.contexts()) await context.close();
-        await network.stop();
-      }
-    },
+export const test = base.extend<{
+  seats: number;
+  foundedAt: number | undefined;
+  isPrivate: boolean;
+  decimals: number;
+  network: Network;
+}>({
+  seats: [4, { option: true }],
+  foundedAt: [undefined, { option: true }],
+  // Not for a test with a relay: a pass that was signed for its address is refused by the node behind it.
+  isPrivate: [false, { option: true }],
+  decimals: [0, { option: true }],
+  network: async ({ seats, foundedAt, isPrivate, decimals, browser }, use) => {
+    const network = new Network(foundedAt, isPrivate, decimals);
+    try {
+      await network.start(seats);
+      await use(network);
+    } finally {
+      for (const context of browser.contexts()) await context.close();
+      await network.stop();
+    }
   },
-);
+});
 
 /** Real node processes, started as a newcomer would start them. */
 export class Network {
@@ -53,6 +58,7 @@ export class Network {
   constructor(
     foundedAt?: number,
     private readonly isPrivate = false,
+    private readonly decimals = 0,
   ) {
     if (foundedAt) this.#daysAhead = (foundedAt - Date.now()) / DAY_MILLIS;
   }
@@ -64,9 +70,13 @@ export class Network {
   async start(nodes: number): Promise<void> {
     this.#port ??= await claimPorts(this.#stopped.signal);
     const options = ["--dir", this.folder, "--nodes", nodes, "--port", this.#port, "--days-ahead", this.#daysAhead];
-    const up = spawn(COMMONS, ["up", ...options.map(String), `--private=${this.isPrivate}`], {
-      stdio: ["ignore", "pipe", "inherit"],
-    });
+    const up = spawn(
+      COMMONS,
+      ["up", ...options.map(String), `--private=${this.isPrivate}`, `--decimals=${this.decimals}`],
+      {
+        stdio: ["ignore", "pipe", "inherit"],
+      },
+    );
     this.#up = up;
     const said = [];
     for await (const line of createInterface(up.stdout)) {
@@ -160,6 +170,11 @@ export class Network {
   }
 
   async commons(...words: string[]): Promise<string> {
-    return (await promisify(execFile)(COMMONS, words, { env: { ...process.env, COMMONS_DIR: this.folder } })).stdout;
+    return (
+      await promisify(execFile)(COMMONS, words, {
+        maxBuffer: 1 << 28,
+        env: { ...process.env, COMMONS_DIR: this.folder },
+      })
+    ).stdout;
   }
 }

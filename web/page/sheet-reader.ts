@@ -1,5 +1,5 @@
 /** A script of its own, which `deferred.ts` runs. */
-import { rowsOfSheet } from "../src/sheet.ts";
+import { registerOfSheet, rowsOfSheet } from "../src/sheet.ts";
 
-export const sheetReader = { rowsOfSheet };
+export const sheetReader = { registerOfSheet, rowsOfSheet };
 Object.assign(globalThis, { sheetReader });

@@ -44,7 +44,7 @@ export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Opened } from "./closed/closed-space.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
-export { statementAsCsv, statementAsOfx } from "./export.ts";
+export { invitationsAsCsv, statementAsCsv, statementAsOfx } from "./export.ts";
 export { pause, type Trying } from "./failover.ts";
 export { type Following, feed } from "./feed.ts";
 export { type AccessChange, type Forecast, forecast, forecastFrom } from "./forecast.ts";
@@ -96,10 +96,21 @@ export { foldName, isSameName } from "./payment-name.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export type { Paid } from "./receipt-book.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
+export {
+  type Invited,
+  type InvitingMany,
+  inviteRegister,
+  isOpeningBalance,
+  planRegister,
+  type RegisterPlan,
+  type RegisterRow,
+  registerSecret,
+  USUAL_REGISTER,
+} from "./register.ts";
 export { earliestFor, LooksLikeRent, LooksPaid, lookalikeOf, type RentTerms } from "./rent-by-hand.ts";
 export { type RequestStatus, requestStatus } from "./requests.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
-export { type Dialect, rowsOfSheet } from "./sheet.ts";
+export { type Dialect, type RegisterSheet, registerOfSheet, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";
 export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";
 export type { Account, AccountCard, Governance, Space, WholePost } from "./state.ts";
@@ -111,11 +122,13 @@ export {
   type Footing,
   fateOf,
   type Period,
+  type ProvedStatement,
   rowsBefore,
   type Statement,
   type StatementRow,
   statement,
 } from "./statement.ts";
+export { type CheckedStatement, checkStatementProof, isStatementProof, statementProof } from "./statement-proof.ts";
 export type { Range, Sort } from "./tree.ts";
 export { type DecimalMark, Unit } from "./unit.ts";
 export { type Check, Unproved } from "./unproved.ts";

@@ -12,6 +12,12 @@ export const Name = where(
   `a name must take 1 to ${MAX_NAME_BYTES} bytes`,
 );
 
+export const PersonsName = where(
+  Name,
+  (name) => !/[\p{Cc}\u202a-\u202e\u2066-\u2069]/u.test(name),
+  "a name must be plain text",
+);
+
 export const RunId = record({
   name: Name,
   rows: where(varint, (rows) => rows >= 1n && rows <= MAX_RUN_ROWS, `a run must have 1 to ${MAX_RUN_ROWS} rows`),

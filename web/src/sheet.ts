@@ -1,28 +1,44 @@
-/** A pay run's rows from a CSV file or an .xlsx workbook, read as `commons pay` reads it. */
+/** A pay run or a register from a CSV file or an .xlsx workbook, read as the command reads it. */
+import type { RegisterRow } from "./register.ts";
 import { type Row, RowReference } from "./row.ts";
-import { ACCOUNT_FORM, accountIn, demand, textIn } from "./sheet/cells.ts";
-import { type Dialect, readSheet, type SheetKind } from "./sheet/reader.ts";
+import { PersonsName } from "./run-id.ts";
+import { ACCOUNT_FORM, accountIn, demand, intact, textIn } from "./sheet/cells.ts";
+import { type Dialect, headingsIn, readSheet, type SheetKind } from "./sheet/reader.ts";
 import type { Unit } from "./unit.ts";
 
 export type { Dialect };
 
-const PAYMENTS: SheetKind<"account" | "credits" | "reference"> = {
+const payments = (unit: Unit): SheetKind<"account" | "credits" | "reference"> => ({
   columns: {
     account: { otherHeadings: ["accountnumber", "accountno"] },
-    credits: { otherHeadings: ["amount", "amountcredits"] },
+    credits: { otherHeadings: headingsIn(unit, "credits", "amount") },
     reference: {
       otherHeadings: ["ref", "references", "referenceno", "referencenumber", "refno", "paymentreference", "paymentref"],
-      doubtful: ["memo", "purpose", "invoice", "invoiceno", "invoicenumber", "invoiceref", "invoicereference"],
+      doubtful: /^(memo|purpose|invoice(no|number|ref|reference)?)$/,
       isOptional: true,
     },
   },
   key: { column: "account", form: ACCOUNT_FORM },
   summed: "credits",
-};
+});
+
+const people = (unit: Unit): SheetKind<"name" | "firstname" | "balance" | "limit"> => ({
+  columns: {
+    name: { otherHeadings: ["membername", "fullname", "member", "lastname", "surname", "familyname"] },
+    firstname: { otherHeadings: ["givenname", "forename"], isOptional: true },
+    balance: {
+      otherHeadings: headingsIn(unit, "balance", "openingbalance", "credits", "amount"),
+      doubtful: /balance|amount|saldo|solde|debt|arrears|^(owe[ds]|credit|debit)$/,
+      isOptional: true,
+    },
+    limit: { otherHeadings: headingsIn(unit, "limit", "creditlimit"), doubtful: /limit|overdraft/, isOptional: true },
+  },
+  summed: "balance",
+});
 
 /** It fails with a `RangeError` that names the line and what to do. */
 export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}): Promise<Row[]> {
-  const rows = await readSheet(file, PAYMENTS, unit, dialect, ({ cell, amount: amountIn }) => {
+  const rows = await readSheet(file, payments(unit), unit, dialect, ({ cell, amount: amountIn }) => {
     const [recipient, amount] = [accountIn(cell("account")), amountIn("credits")];
     demand(amount > 0n, "a transfer moves at least one credit");
     const reference = textIn(cell("reference"), "reference").normalize("NFC");
@@ -32,4 +48,39 @@ export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect
   });
   demand(rows.length > 0, "the file has no rows");
   return rows;
+}
+
+/** With all of its columns, since a mail merge needs people's addresses too. */
+export interface RegisterSheet {
+  readonly headings: readonly string[];
+  readonly rows: readonly (RegisterRow & { readonly cells: readonly string[] })[];
+}
+
+export async function registerOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}): Promise<RegisterSheet> {
+  let headings: readonly string[] = [];
+  const seen = new Set<string>();
+  const rows = await readSheet(file, people(unit), unit, dialect, (row) => {
+    headings = row.headings.map(intact);
+    const cells = headings.map((_, place) => intact(row.cells[place] ?? ""));
+    const name = wholeName(textIn(row.cell("firstname"), "firstname"), textIn(row.cell("name"), "name"));
+    const [balance, creditLimit] = [row.amountOrZero("balance"), row.amountOrZero("limit")];
+    demand(creditLimit >= 0n, "a credit limit is written without a minus");
+    demand(
+      balance === 0n || !seen.has(JSON.stringify(cells)),
+      "an earlier row is the very same: remove one, or tell them apart in another column",
+    );
+    seen.add(JSON.stringify(cells));
+    return { name, balance, creditLimit, cells };
+  });
+  demand(rows.length > 0, "the file has no rows");
+  return { headings, rows };
+}
+
+function wholeName(first: string, rest: string): string {
+  const whole = (` ${rest} `.includes(` ${first} `) && rest !== first ? rest : `${first} ${rest}`.trim()).normalize(
+    "NFC",
+  );
+  demand(/\p{L}/u.test(whole), "it has no name");
+  PersonsName.encode(whole);
+  return whole;
 }

@@ -34,6 +34,11 @@ export interface Learnt {
   readonly ordinates: Ordinates;
 }
 
+interface Lineage {
+  readonly genesis: Genesis;
+  readonly changes: readonly EpochChange[];
+}
+
 /** Starts from the network id alone, and believes only what follows from it. It never touches the network. */
 export class Verifier {
   #genesis: Genesis | undefined;
@@ -289,35 +294,33 @@ export class Verifier {
       prove(isGenesis, "signers", "no node signed it");
     }
     prove(header.position >= minPosition, "position", "the answer is older than one that was seen before");
-    return openProof(query, proof, header);
+    return openProof(query, proof, { header, certificate });
   }
 
   /** Everything in the file is checked, known or not, so that a file that passes here passes for a stranger too. */
   async checkReceiptFile(contents: Uint8Array): Promise<AnyEntry> {
-    const { genesis, changes, entry } = decode(ReceiptFile, contents);
-    const { receipt } = entry;
-    await this.learnGenesis(genesis);
-    const isChain = changes.every((change, epoch) => change.last.header.epoch === BigInt(epoch));
-    prove(
-      isChain && BigInt(changes.length) === receipt.block.header.epoch,
-      "roster",
-      "its lists of nodes do not lead to it",
-    );
-    for (const change of changes) await this.learnEpoch(change);
+    const { entry, ...lineage } = decode(ReceiptFile, contents);
+    await this.checkLineage(lineage, entry.receipt.block.header.epoch);
     this.checkEntry(entry);
     return entry;
   }
 
   receiptFile(entry: AnyEntry): Uint8Array {
     this.checkEntry(entry);
-    const length = Number(entry.receipt.block.header.epoch);
-    const changes = Array.from({ length }, (_, at) => this.#change(at) as EpochChange);
-    return ReceiptFile.encode({
-      label: RECEIPT_FILE_LABEL,
-      genesis: this.#genesis as Genesis,
-      changes,
-      entry,
-    });
+    return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, ...this.lineage(entry.receipt.block.header.epoch), entry });
+  }
+
+  /** The way to the roster of an epoch that is known. Every file that is checked offline begins with one. */
+  lineage(epoch: bigint): Lineage {
+    const changes = Array.from({ length: Number(epoch) }, (_, at) => this.#change(at) as EpochChange);
+    return { genesis: this.#genesis as Genesis, changes };
+  }
+
+  async checkLineage({ genesis, changes }: Lineage, epoch: bigint): Promise<void> {
+    await this.learnGenesis(genesis);
+    const isChain = changes.every((change, at) => change.last.header.epoch === BigInt(at));
+    prove(isChain && BigInt(changes.length) === epoch, "roster", "its lists of nodes do not lead to it");
+    for (const change of changes) await this.learnEpoch(change);
   }
 
   #believe(changes: (EpochChange | Uint8Array)[]): void {

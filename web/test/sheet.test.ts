@@ -2,7 +2,15 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { type Dialect, parseKeyFile, rowsOfSheet, statementAsCsv, statementAsOfx, Unit } from "../src/index.ts";
+import {
+  type Dialect,
+  parseKeyFile,
+  registerOfSheet,
+  rowsOfSheet,
+  statementAsCsv,
+  statementAsOfx,
+  Unit,
+} from "../src/index.ts";
 import { accountInCell } from "../src/names.ts";
 
 /** It has either a text or a file, and either its rows or words of its refusal. */
@@ -14,6 +22,7 @@ interface Case {
   /** Of euros. Without them it is in whole credits. */
   decimals?: number;
   told?: Dialect;
+  isRegister?: boolean;
   rows?: string;
   refusal?: string;
 }
@@ -21,10 +30,15 @@ interface Case {
 const bytesOf = (file: string) => readFileSync(new URL(`sheets/${file}`, import.meta.url));
 const cases: Case[] = JSON.parse(bytesOf("cases.json").toString());
 const fileOf = ({ text = "", encoding, file }: Case) => (file ? bytesOf(file) : Buffer.from(text, encoding));
-const read = async (file: Uint8Array, { decimals, told }: Case) =>
-  (await rowsOfSheet(file, decimals ? new Unit("EUR", "EUR", "€", decimals) : Unit.CREDITS, told))
-    .map(({ recipient, amount, reference = "" }) => `${recipient}: ${amount} ${reference}`.trim())
-    .join(", ");
+async function read(file: Uint8Array, { decimals, told, isRegister }: Case): Promise<string> {
+  const unit = decimals ? new Unit("EUR", "EUR", "€", decimals) : Unit.CREDITS;
+  const rows = isRegister
+    ? (await registerOfSheet(file, unit, told)).rows.map((row) => `${row.name}: ${row.balance} ${row.creditLimit}`)
+    : (await rowsOfSheet(file, unit, told)).map((row) =>
+        `${row.recipient}: ${row.amount} ${row.reference ?? ""}`.trim(),
+      );
+  return rows.join(", ");
+}
 
 for (const sheet of cases) {
   test(`a sheet: ${sheet.name}`, async () => {

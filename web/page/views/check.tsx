@@ -1,8 +1,18 @@
 import { useSignal } from "@preact/signals";
-import { type AnyEntry, signerIndices, toHex, Verifier } from "../../src/index.ts";
-import { Card, Field, FileDrop, Form } from "../parts.tsx";
+import {
+  type AnyEntry,
+  accountName,
+  type CheckedStatement,
+  checkStatementProof,
+  isStatementProof,
+  signerIndices,
+  statementAsCsv,
+  toHex,
+  Verifier,
+} from "../../src/index.ts";
+import { Card, download, Field, FileDrop, Form } from "../parts.tsx";
 import { networkUnit } from "../unit.ts";
-import { entryWords, figure, receiptFault, refusal, when } from "../words.ts";
+import { credits, entryWords, figure, receiptFault, refusal, when } from "../words.ts";
 
 const MAX_RECEIPT_FILE_BYTES = 64 << 20;
 
@@ -15,7 +25,10 @@ export function Check({ verifier: given }: { verifier?: Verifier }) {
   };
   return (
     <Card title="Check a receipt" class="narrow">
-      <p>A receipt proves what happened, to anyone, for ever. Checking one asks no node, and works offline.</p>
+      <p>
+        A receipt proves what happened, to anyone, for ever. So does a statement's proof. Checking one asks no node, and
+        works offline.
+      </p>
       {verifier ? (
         <Checker verifier={verifier} />
       ) : (
@@ -32,23 +45,25 @@ export function Check({ verifier: given }: { verifier?: Verifier }) {
   );
 }
 
+const checkFile = (verifier: Verifier, contents: Uint8Array): Promise<AnyEntry | CheckedStatement> =>
+  isStatementProof(contents) ? checkStatementProof(verifier, contents) : verifier.checkReceiptFile(contents);
+
 /** A receipt that holds by itself, and not in the history that a rescue went on with, is no forgery. */
 async function whyInvalid(verifier: Verifier, contents: Uint8Array, error: unknown): Promise<string> {
   const wasRescued = verifier.restartsFrom(0n).length > 0;
-  const heldOnce =
-    wasRescued && (await new Verifier(verifier.network).checkReceiptFile(contents).catch(() => undefined));
+  const heldOnce = wasRescued && (await checkFile(new Verifier(verifier.network), contents).catch(() => undefined));
   return heldOnce
     ? "Nodes did sign it, but it is not in the history with which the network went on after a rescue. Unless it was sent again, it did not happen."
     : receiptFault(error);
 }
 
 function Checker({ verifier }: { verifier: Verifier }) {
-  const result = useSignal<AnyEntry | string | undefined>(undefined);
+  const result = useSignal<AnyEntry | CheckedStatement | string | undefined>(undefined);
   const check = async (file: File) => {
     result.value = undefined;
     const contents = new Uint8Array(await file.slice(0, MAX_RECEIPT_FILE_BYTES).arrayBuffer());
     const start = performance.now();
-    result.value = await verifier.checkReceiptFile(contents).catch((error) => whyInvalid(verifier, contents, error));
+    result.value = await checkFile(verifier, contents).catch((error) => whyInvalid(verifier, contents, error));
     networkUnit.value = verifier.unit ?? networkUnit.value;
     performance.measure("check receipt", { start });
   };
@@ -63,8 +78,28 @@ function Checker({ verifier }: { verifier: Verifier }) {
             <p>{found}</p>
           </>
         )}
-        {typeof found === "object" && <Finding verifier={verifier} entry={found} />}
+        {typeof found === "object" &&
+          ("rows" in found ? <StatementFinding statement={found} /> : <Finding verifier={verifier} entry={found} />)}
       </div>
+    </>
+  );
+}
+
+function StatementFinding({ statement }: { statement: CheckedStatement }) {
+  const { account, period, opening, closing, position } = statement;
+  return (
+    <>
+      <h3 class="good">Valid: a whole statement</h3>
+      <p>
+        Account {accountName(account)} had {credits(opening)} at {when(period.from)}, and {credits(closing)} at{" "}
+        {when(period.until)}. No line is left out, up to position {figure(position)}.
+      </p>
+      <p>That says nothing of a CSV or OFX file that came with it. The proved lines are here:</p>
+      <Form
+        button="Save as CSV"
+        quiet
+        onSubmit={() => download(`statement-${accountName(account)}.csv`, statementAsCsv(statement))}
+      />
     </>
   );
 }

@@ -8,8 +8,10 @@ import { complaint } from "../words.ts";
 /** A camera's whole picture takes long to search, and finds no more. */
 const MAX_PICTURE_PIXELS = 1_200;
 
+export const pageAddress = () => location.href.split(/[?#]/)[0] as string;
+
 export function Code({ link, label }: { link: Link; label: string }) {
-  const address = formatLink(location.href.split(/[?#]/)[0] as string, link);
+  const address = formatLink(pageAddress(), link);
   const svg = useLoaded(async () => library("qr").encodeQR(address, "svg", { ecc: "low", border: 4 }), [address]);
   const share = () => (navigator.share ? navigator.share({ url: address }) : navigator.clipboard.writeText(address));
   return (

@@ -5,13 +5,14 @@ import {
   dayOf,
   entryAt,
   type Line,
+  type ProvedStatement,
   periodOf,
   type StatementRow,
   searchable,
   statement,
   statementAsCsv,
   statementAsOfx,
-  type Statement as WholeStatement,
+  statementProof,
 } from "../../src/index.ts";
 import { Card, download, Field, type Fields, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
@@ -22,7 +23,7 @@ import { Who } from "./payee.tsx";
 const MAX_SHOWN_PAYMENTS = 2_000;
 
 export function Statement({ session }: { session: Session }) {
-  const chosen = useSignal<WholeStatement | undefined>(undefined);
+  const chosen = useSignal<ProvedStatement | undefined>(undefined);
   const choose = async (field: Fields) => {
     const { client, once } = session.connection;
     const period = periodOf(field("from"), field("to"));
@@ -96,10 +97,10 @@ function Newest({ session, sought }: Props) {
   );
 }
 
-function OfPeriod({ session, sought, whole, close }: Props & { whole: WholeStatement; close: () => void }) {
+function OfPeriod({ session, sought, whole, close }: Props & { whole: ProvedStatement; close: () => void }) {
   const payments = paymentsIn(whole.rows);
   const name = `statement-${accountName(whole.account)}-${dayOf(whole.period.from)}`;
-  const { network } = session.connection.client.verifier;
+  const { verifier } = session.connection.client;
   return (
     <>
       <p data-testid="balances">
@@ -109,9 +110,17 @@ function OfPeriod({ session, sought, whole, close }: Props & { whole: WholeState
       </p>
       <div class="row">
         <Form button="Save as CSV" onSubmit={() => download(`${name}.csv`, statementAsCsv(whole))} />
-        <Form button="Save as OFX" onSubmit={() => download(`${name}.ofx`, statementAsOfx(whole, network))} />
+        <Form button="Save as OFX" onSubmit={() => download(`${name}.ofx`, statementAsOfx(whole, verifier.network))} />
+        <Form
+          button="Save its proof"
+          quiet
+          onSubmit={() => download(`${name}.proof`, statementProof(verifier, whole))}
+        />
         <Form button="Back to the newest" quiet onSubmit={close} />
       </div>
+      <small>
+        With the proof, anyone can check those files. It also shows some payments before and after the period.
+      </small>
       <Payments session={session} sought={sought} payments={payments} most={MAX_SHOWN_PAYMENTS} />
     </>
   );

@@ -15,6 +15,7 @@ import type { Session } from "../session.ts";
 import { AccountRoll } from "./account-roll.tsx";
 import { Code } from "./codes.tsx";
 import { CreditLimits } from "./credit.tsx";
+import { InviteRegister } from "./register.tsx";
 
 export function Steward({ session }: { session: Session }) {
   const { member, contacts } = session;
@@ -116,7 +117,10 @@ export function Steward({ session }: { session: Session }) {
         </>
       )}
       {session.record && !session.connection.isInVersion1 && (
-        <CreditLimits session={session} coop={session.record.coop} />
+        <>
+          <InviteRegister session={session} />
+          <CreditLimits session={session} coop={session.record.coop} />
+        </>
       )}
       {session.record && (
         <AccountRoll

@@ -23,12 +23,16 @@ export function demand(condition: unknown, complaint: string): asserts condition
   if (!condition) throw new RangeError(complaint);
 }
 
-export function textIn(cell: string, column: string): string {
+export function intact(cell: string): string {
   demand(
     !cell.includes("\ufffd"),
     `it is not UTF-8, so '${cell}' cannot be read: save the file as .xlsx or as CSV UTF-8, or name its encoding`,
   );
-  demand(!cell.includes("\n"), `the ${column} must be on one line`);
+  return cell;
+}
+
+export function textIn(cell: string, column: string): string {
+  demand(!intact(cell).includes("\n"), `the ${column} must be on one line`);
   demand(
     !ROUNDED_OR_FAILED.test(cell),
     `a spreadsheet has put '${cell}' in the place of the ${column}: format the column as text, and enter it again`,

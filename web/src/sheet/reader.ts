@@ -13,6 +13,7 @@ import {
 
 const MAX_TITLE_ROWS = 50;
 const NOTHING = /^([\p{Sc}\p{Zs}]{0,9}\p{Pd}[\p{Sc}\p{Zs}]{0,9})?$/u;
+const LONG_TOTAL = /^(grand |sub-?)?totals?:? (\(|\d|of |for |members|balance)/i;
 const TOTAL = /^((grand |sub-?)?totals?|sum|summe|gesamt):?$/i;
 
 /** What a sheet may leave open. */
@@ -24,6 +25,9 @@ export interface Dialect {
 }
 
 export interface SheetRow<Name> {
+  /** Those of all the sheet's columns, read or not. */
+  readonly headings: readonly string[];
+  readonly cells: readonly string[];
   cell(column: Name): string;
   /** In the unit's smallest parts. It may be negative. */
   amount(column: Name): bigint;
@@ -35,14 +39,14 @@ export interface SheetRow<Name> {
 interface Column {
   readonly otherHeadings: readonly string[];
   /** These may or may not mean it, so that their column can be neither read nor left out. */
-  readonly doubtful?: readonly string[];
+  readonly doubtful?: RegExp;
   readonly isOptional?: boolean;
 }
 
 export interface SheetKind<Name extends string> {
   readonly columns: Readonly<Record<Name, Column>>;
-  /** Tells a row from a title or a total. */
-  readonly key: { readonly column: NoInfer<Name>; readonly form: RegExp };
+  /** Tells a row from a title or a total. Without one, any text could be a row. */
+  readonly key?: { readonly column: NoInfer<Name>; readonly form: RegExp };
   /** Its total is checked, if the sheet gives one. */
   readonly summed: NoInfer<Name>;
 }
@@ -54,11 +58,23 @@ const fold = (heading: string) =>
     .toLowerCase()
     .replace(/[^\p{L}\p{N}]/gu, "");
 
+/** The other headings of a column of amounts, which may also name the unit, as "Balance (EUR)" does. */
+export const headingsIn = ({ plural }: Unit, name: string, ...others: string[]) => [
+  ...others,
+  ...[name, ...others].map((heading) => heading + fold(plural)),
+];
+
 /** A column's own name goes before its other headings. */
 function placesOf(name: string, { otherHeadings }: Column, header: SheetLine): number[] {
   const folded = header.cells.map(fold);
   const meant = folded.includes(name) ? [name] : otherHeadings;
   return folded.flatMap((heading, place) => (meant.includes(heading) ? [place] : []));
+}
+
+/** Where any text could be a row, a label such as "Total (40 members)" counts too. The sum then confirms it, or the sheet is refused. */
+function isTotalOfNames({ cells }: SheetLine, amount: string): boolean {
+  const [label = "", ...others] = cells.filter((cell) => cell !== amount && /\p{L}/u.test(cell));
+  return others.length === 0 && (TOTAL.test(label) || (amount !== "" && LONG_TOTAL.test(label)));
 }
 
 function at<T>(line: SheetLine, step: () => T): T {
@@ -136,7 +152,7 @@ class Body<Name extends string> {
   ) {
     for (const [name, column] of Object.entries<Column>(kind.columns)) {
       const [place = -1, ...others] = placesOf(name, column, header);
-      const doubtful = header.cells.find((heading) => column.doubtful?.includes(fold(heading)));
+      const doubtful = header.cells.find((heading) => column.doubtful?.test(fold(heading)));
       demand(others.length === 0, `two columns could be the ${name}: rename one`);
       demand(
         place >= 0 || !doubtful,
@@ -158,7 +174,13 @@ class Body<Name extends string> {
         ? writtenAmount(text, this.unit, () => this.#decimalMark())
         : storedAmount(value, this.unit);
     };
-    return { cell, amount, amountOrZero: (column) => (NOTHING.test(cell(column)) ? 0n : amount(column)) };
+    return {
+      headings: this.header.cells,
+      cells: line.cells,
+      cell,
+      amount,
+      amountOrZero: (column) => (NOTHING.test(cell(column)) ? 0n : amount(column)),
+    };
   }
 
   #storedNumber({ values }: SheetLine, column: Name): number | undefined {
@@ -179,7 +201,12 @@ class Body<Name extends string> {
   }
 
   isRow(line: SheetLine): boolean {
-    return this.kind.key.form.test(this.cell(line, this.kind.key.column));
+    const { key, columns } = this.kind;
+    if (key) return key.form.test(this.cell(line, key.column));
+    const names = Object.keys(columns) as Name[];
+    return (
+      line.cells.filter(Boolean).length > 1 && names.every((name) => columns[name].isOptional || this.cell(line, name))
+    );
   }
 
   /** False for a total, and for the header of another page. */
@@ -203,6 +230,7 @@ class Body<Name extends string> {
 
   /** A payee may be called Total, and have a mistyped account. */
   #isTotal(line: SheetLine): boolean {
+    if (!this.kind.key) return isTotalOfNames(line, this.cell(line, this.kind.summed));
     const key = this.cell(line, this.kind.key.column);
     return (key ? [key] : line.cells).some((cell) => TOTAL.test(cell));
   }
@@ -216,7 +244,7 @@ class Body<Name extends string> {
     // A stray quote swallows the rows up to the next one.
     const swallowed = ofSeveralLines.flatMap((cell) => cell.split(new RegExp(`[\n"${separator}]`)));
     demand(
-      !swallowed.some((piece) => this.kind.key.form.test(piece.trim())),
+      !swallowed.some((piece) => this.kind.key?.form.test(piece.trim())),
       "a quoted cell does not end on its line, and seems to hold another row",
     );
     this.#isRagged ||= cells.length !== named.length;

@@ -6,7 +6,7 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.state.Backing;
+import coop.tidewater.protocol.state.CoopCredit;
 import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -45,7 +45,7 @@ final class CreditCommands {
                             + (line.backed() > line.limit()
                                     ? ", and owed " + unit.format(line.backed()) + " when that was set"
                                     : "")));
-            Backing backing =
+            CoopCredit backing =
                     session.find(new Query.OfCoop(coop), "co-op " + coop).backing();
             home.say("Co-op %d backs %s, of a ceiling of %s (proved at %s)."
                     .formatted(coop, unit.format(backing.backed()), unit.format(backing.ceiling()), session.asOf()));

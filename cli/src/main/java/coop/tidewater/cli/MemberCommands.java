@@ -8,14 +8,11 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerException;
-import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.tree.Sorts;
@@ -167,8 +164,9 @@ final class MemberCommands {
             } else {
                 run.requireNone();
                 long payee = acting.wallet().account(recipient);
+                String written = amount;
                 acting.perform(session -> treasury.applyTo(
-                        new Operation.Transfer(payee, session.unit().parse(amount), reference),
+                        new Operation.Transfer(payee, session.unit().parse(written), reference),
                         acting.wallet(),
                         session));
             }
@@ -226,34 +224,6 @@ final class MemberCommands {
                     throw new CommandException(outcome.verdict().reason());
                 }
             }
-        }
-    }
-
-    @Command(name = "verify", description = "Check a receipt file, offline.")
-    static final class Verify implements Task {
-        @Mixin
-        private Offline offline;
-
-        @Parameters(paramLabel = "FILE", description = "The receipt.")
-        private Path file;
-
-        @Override
-        public void perform() throws IOException {
-            offline.check(file, "a receipt", (bytes, network) -> {
-                var whole = ReceiptFile.fromBytes(bytes);
-                Roster roster = whole.verify(network);
-                CertifiedHeader block = whole.receipt().block();
-                return "%s\nIt is in block %d of %s, which %d of %d nodes signed. Only a rescue of the network can have undone that."
-                        .formatted(
-                                Words.of(
-                                        whole.transaction(),
-                                        whole.receipt(),
-                                        whole.lineage().genesis().unit()),
-                                block.header().height(),
-                                Words.time(block.header().timeMillis()),
-                                block.certificate().signers().cardinality(),
-                                roster.size());
-            });
         }
     }
 }

@@ -8,7 +8,6 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,11 +28,19 @@ final class Offline {
         return network == null ? home.wallet().network().id() : Hash.fromHex(network);
     }
 
-    /** @param verify says what the bytes prove in that network, or throws */
-    void check(Path file, String what, BiFunction<byte[], Hash, String> verify) throws IOException {
+    interface Verification {
+        /** Says what the bytes prove in that network, or throws. */
+        String apply(byte[] bytes, Hash network) throws IOException;
+    }
+
+    void check(Path file, String what, Verification verify) throws IOException {
+        check(file, Files.readAllBytes(file), what, verify);
+    }
+
+    void check(Path file, byte[] contents, String what, Verification verify) throws IOException {
         Hash trusted = trusted();
         try {
-            home.say("Valid. " + verify.apply(Files.readAllBytes(file), trusted));
+            home.say("Valid. " + verify.apply(contents, trusted));
         } catch (MalformedException | UnprovedException e) {
             throw new CommandException(file + " is NOT valid as " + what + ": " + e.getMessage(), e);
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import coop.tidewater.cli.sheet.Dialect;
+import coop.tidewater.cli.sheet.RegisterSheet;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.protocol.DecimalMark;
@@ -116,6 +117,11 @@ class SheetCasesTest {
                 sheet.path("told")
                         .optional("decimalMark")
                         .map(mark -> mark.asString().equals(".") ? DecimalMark.POINT : DecimalMark.COMMA));
+        if (sheet.has("isRegister")) {
+            return RegisterSheet.read(Files.write(file, bytes), dialect).rows().stream()
+                    .map(row -> row.name() + ": " + row.balance() + " " + row.creditLimit())
+                    .collect(Collectors.joining(", "));
+        }
         return Sheet.ofPayments(Files.write(file, bytes), dialect).asRun("run").rows().stream()
                 .map(row -> (row.recipient() + ": " + row.amount() + " " + row.reference()).strip())
                 .collect(Collectors.joining(", "));

@@ -339,7 +339,7 @@ class SheetsTest {
                 .contains("before the network was founded")
                 .doesNotContain("1000");
         assertThat(network.fails("statement alice --out @jan.xlsx")).contains("saved as .csv");
-        assertThat(network.fails("link invite @register.csv --as steward")).contains("the name of a file");
+        assertThat(network.fails("link invite @register.csv --as steward")).contains("there is no file");
         assertThat(network.fails("statement alice --from 2020-02-30")).contains("neither a day");
 
         network.succeeds("statement alice --from 2020-01-01 --out @alice.ofx");

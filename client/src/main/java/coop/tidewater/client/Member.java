@@ -5,6 +5,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.wire.Encoder;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,5 +60,12 @@ public final class Member {
     /** For a steward: vouches for the name of an account of their co-op. Nothing is sent. */
     public NameCard attest(long named, String name) {
         return NameCard.attest(network, account, key, named, name);
+    }
+
+    /** What the links of a {@link MemberRegister} follow from. Only this key gives it. */
+    public Hash registerSecret() {
+        var message = new Encoder().text("commons/register/1");
+        network.encode(message);
+        return Hash.of(key.sign(message.varint(account).toBytes()).bytes());
     }
 }

@@ -1,15 +1,17 @@
 package coop.tidewater.cli.sheet;
 
+import coop.tidewater.protocol.Unit;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A column that a kind of sheet has.
  *
  * @param headings its name, and then what else it may be called, as {@link #fold} gives them
- * @param doubtful headings that may or may not mean it, so that their column can be neither read nor left out
+ * @param doubtful patterns of headings that may or may not mean it, so that their column can be neither read nor left out
  */
 public record Column(List<String> headings, List<String> doubtful, boolean isRequired, boolean maySpanLines) {
     public static Column required(String... headings) {
@@ -22,6 +24,12 @@ public record Column(List<String> headings, List<String> doubtful, boolean isReq
 
     public static Column ofLines(String name) {
         return new Column(List.of(name), List.of(), true, true);
+    }
+
+    /** For amounts, whose heading may also name the unit, as "Balance (EUR)" does. */
+    public Column in(Unit unit) {
+        Stream<String> labelled = headings.stream().map(heading -> heading + fold(unit.plural()));
+        return new Column(Stream.concat(headings.stream(), labelled).toList(), doubtful, isRequired, maySpanLines);
     }
 
     public String name() {

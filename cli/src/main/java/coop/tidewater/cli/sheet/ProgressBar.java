@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Locale;
 
 /** Redrawn in place on a terminal. Anywhere else, such as in a job's log, it is a line each second. */
-final class ProgressBar implements AutoCloseable {
+public final class ProgressBar implements AutoCloseable {
     private static final int WIDTH = 30;
 
     private final Home home;
@@ -17,12 +17,12 @@ final class ProgressBar implements AutoCloseable {
 
     private long shownNanos = System.nanoTime();
 
-    ProgressBar(Home home, int rows) {
+    public ProgressBar(Home home, int rows) {
         this.home = home;
         this.rows = rows;
     }
 
-    void show(int doneRows) {
+    public void show(int doneRows) {
         if (doneRows < rows
                 && System.nanoTime() - shownNanos
                         < Duration.ofMillis(isTerminal ? 100 : 1_000).toNanos()) {

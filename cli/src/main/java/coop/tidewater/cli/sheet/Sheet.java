@@ -23,7 +23,7 @@ import java.util.function.Function;
 /** A CSV file or a workbook in which each row asks for one operation. */
 public record Sheet(Path file, Unit unit, List<Row> rows) {
     private static final Column ACCOUNT = Column.required("account", "accountnumber", "accountno");
-    private static final Column CREDITS = Column.required("credits", "amount", "amountcredits");
+    private static final Column CREDITS = Column.required("credits", "amount");
     private static final Column REFERENCE = Column.optional(
             List.of(
                     "reference",
@@ -48,7 +48,7 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
         return read(
                 file,
                 dialect,
-                SheetKind.of(ACCOUNT, CREDITS, REFERENCE)
+                SheetKind.of(ACCOUNT, CREDITS.in(dialect.unit()), REFERENCE)
                         .knownBy(ACCOUNT, SheetRow.ACCOUNT)
                         .summing(CREDITS),
                 row -> new Operation.Transfer(

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 /** Tells a sheet's rows from its titles and totals, and refuses a line that could be read in two ways. It is given the lines in order. */
 final class SheetBody {
     private static final Pattern TOTAL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum|summe|gesamt):?");
+    private static final Pattern LONG_TOTAL =
+            Pattern.compile("(?i)(grand |sub-?)?totals?:? (\\(|\\d|of |for |members|balance).*");
     private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\D*\\d+(\\.\\d{3})*");
     private static final Pattern AFTER_A_COMMA = Pattern.compile("\\d{1,3}(\\.\\d+)?[)\\p{Sc}\\p{Zs}]*");
 
@@ -44,19 +46,20 @@ final class SheetBody {
             List<Integer> found = column.placesIn(folded);
             require(found.size() <= 1, where + "two columns could be the " + column.name() + ": rename one");
             found.forEach(place -> places.put(column.name(), place));
-            for (String doubtful : column.doubtful()) {
+            for (String heading : found.isEmpty() ? header.cells() : List.<String>of()) {
                 require(
-                        !found.isEmpty() || !folded.contains(doubtful),
-                        where + "the column '" + header.cell(folded.indexOf(doubtful)) + "' could be the "
-                                + column.name() + ": call it '" + column.name()
-                                + "' to publish it, or 'note' to keep it to yourself");
+                        column.doubtful().stream().noneMatch(Column.fold(heading)::matches),
+                        where + "the column '" + heading + "' could be the " + column.name() + ": call it '"
+                                + column.name() + "' to publish it, or 'note' to keep it to yourself");
             }
         }
     }
 
     /** Sorting a sheet may move its header down among the rows. */
     void requireTitle(SheetLine above) {
-        require(!isRow(above), "line " + above.number() + ": a row is above the names of the columns");
+        boolean isLone = kind.key().isEmpty()
+                && above.cells().stream().filter(cell -> !cell.isEmpty()).count() == 1;
+        require(isLone || !isRow(above), "line " + above.number() + ": a row is above the names of the columns");
     }
 
     /** Empty for a total, and for the header of another page. */
@@ -64,11 +67,11 @@ final class SheetBody {
         if (line.cells().equals(header.cells())) {
             return Optional.empty();
         }
-        var row = new SheetRow(line, places, dialect.unit(), this::mark);
+        var row = new SheetRow(header, line, places, dialect.unit(), this::mark);
         if (grid instanceof CsvGrid csv) {
             checkCuts(line, csv.separator());
         }
-        if (!isRow(line) && isTotal(line)) {
+        if (isTotal(line)) {
             kind.summed()
                     .filter(column -> !cell(line, column).isEmpty())
                     .map(row::amountOrZero)
@@ -110,13 +113,28 @@ final class SheetBody {
 
     /** A payee or a space may be called Total. So where no sum can confirm it, the label must be the only word in its row. */
     private boolean isTotal(SheetLine line) {
+        if (kind.key().isEmpty() && kind.summed().isPresent()) {
+            return isTotalOfNames(line, cell(line, kind.summed().get()));
+        }
         String key = kind.key().map(its -> cell(line, its.column())).orElse("");
-        return (key.isEmpty() ? line.cells().stream() : Stream.of(key)).anyMatch(TOTAL.asMatchPredicate())
+        return !isRow(line)
+                && (key.isEmpty() ? line.cells().stream() : Stream.of(key)).anyMatch(TOTAL.asMatchPredicate())
                 && (kind.summed().isPresent()
                         || line.cells().stream()
                                         .filter(cell -> cell.chars().anyMatch(Character::isLetter))
                                         .count()
                                 == 1);
+    }
+
+    /** Where any text could be a row, a label such as "Total (40 members)" counts too. The sum then confirms it, or the sheet is refused. */
+    private static boolean isTotalOfNames(SheetLine line, String amount) {
+        List<String> words = line.cells().stream()
+                .filter(cell -> !cell.equals(amount) && cell.chars().anyMatch(Character::isLetter))
+                .toList();
+        return words.size() == 1
+                && (TOTAL.matcher(words.getFirst()).matches()
+                        || (!amount.isEmpty()
+                                && LONG_TOTAL.matcher(words.getFirst()).matches()));
     }
 
     private void checkCuts(SheetLine line, char separator) {

@@ -11,11 +11,13 @@ import coop.tidewater.protocol.action.NewKey;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A row's cells as values. Each is read exactly or refused: nothing is rounded, and nothing is guessed. */
 public final class SheetRow {
@@ -45,16 +47,23 @@ public final class SheetRow {
 
     private static final int LAST_SHORT_YEAR = 2049;
 
+    private final SheetLine header;
     private final SheetLine line;
     private final Map<String, Integer> places;
     private final Unit unit;
     private final Supplier<Optional<DecimalMark>> mark;
 
     /** @param mark is asked only for an amount that needs it */
-    SheetRow(SheetLine line, Map<String, Integer> places, Unit unit, Supplier<Optional<DecimalMark>> mark) {
+    SheetRow(
+            SheetLine header,
+            SheetLine line,
+            Map<String, Integer> places,
+            Unit unit,
+            Supplier<Optional<DecimalMark>> mark) {
         this.unit = unit;
         this.mark = mark;
         this.line = line;
+        this.header = header;
         this.places = places;
     }
 
@@ -62,14 +71,30 @@ public final class SheetRow {
         return line.number();
     }
 
-    /** Empty if the sheet has no such column. */
-    public String text(Column column) {
-        String text = line.cell(places.getOrDefault(column.name(), -1));
+    /** Those of all the sheet's columns, read or not. */
+    List<String> headings() {
+        return header.cells().stream().map(SheetRow::intact).toList();
+    }
+
+    /** One for each of the headings. */
+    List<String> cells() {
+        return IntStream.range(0, header.cells().size())
+                .mapToObj(place -> intact(line.cell(place)))
+                .toList();
+    }
+
+    private static String intact(String text) {
         if (!TextFile.isIntact(text)) {
             throw new IllegalArgumentException(
                     "it is not UTF-8, so '" + text
                             + "' cannot be read: save the file as .xlsx or as CSV UTF-8, or name its encoding, as in --encoding windows-1252");
         }
+        return text;
+    }
+
+    /** Empty if the sheet has no such column. */
+    public String text(Column column) {
+        String text = intact(line.cell(places.getOrDefault(column.name(), -1)));
         if (!column.maySpanLines() && spansLines(text)) {
             throw new IllegalArgumentException("the " + column.name() + " must be on one line");
         }

@@ -281,8 +281,12 @@ public final class Words {
 
     /** In this machine's time zone, as all of a member's days and months are. */
     public static String time(long millis) {
+        return time(millis, ZoneId.systemDefault());
+    }
+
+    public static String time(long millis, ZoneId zone) {
         return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
-                Instant.ofEpochSecond(millis / 1000).atZone(ZoneId.systemDefault()));
+                Instant.ofEpochSecond(millis / 1000).atZone(zone));
     }
 
     /** As in "3 h ago", or "5 min ahead of this device's clock". */

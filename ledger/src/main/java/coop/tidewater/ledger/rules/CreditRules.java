@@ -5,9 +5,9 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.Backing;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CoopCredit;
 import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.Optional;
@@ -108,7 +108,7 @@ final class CreditRules {
         records.coops()
                 .change(
                         before.coop(),
-                        coop -> coop.withBacking(new Backing(
+                        coop -> coop.withBacking(new CoopCredit(
                                 coop.backing().ceiling(), coop.backing().backed() - before.backed() + after.backed())));
     }
 
@@ -132,8 +132,8 @@ final class CreditRules {
             records.coops()
                     .change(
                             number,
-                            coop -> coop.withBacking(
-                                    new Backing(change.ceiling(), coop.backing().backed())));
+                            coop -> coop.withBacking(new CoopCredit(
+                                    change.ceiling(), coop.backing().backed())));
         }
     }
 
@@ -147,7 +147,7 @@ final class CreditRules {
     }
 
     private static long mostBackedBy(long coop, Records records) {
-        Backing backing = records.coops().get(coop).orElseThrow().backing();
+        CoopCredit backing = records.coops().get(coop).orElseThrow().backing();
         return Math.max(backing.ceiling(), backing.backed());
     }
 }

@@ -11,7 +11,12 @@ import java.util.Optional;
 
 /** What a co-op may consume, and what its accounts have consumed. Its number is the id of its seat. */
 public record Coop(
-        Budget budget, Usage usage, Unarchived unarchived, Heaviest heaviest, Optional<TreeRoot> tree, Backing backing)
+        Budget budget,
+        Usage usage,
+        Unarchived unarchived,
+        Heaviest heaviest,
+        Optional<TreeRoot> tree,
+        CoopCredit backing)
         implements StateRecord {
     public static final Coop NEW = new Coop(
             Budget.BASE,
@@ -19,7 +24,7 @@ public record Coop(
             Unarchived.NONE,
             new Heaviest(0, Quota.MEMORY, 0, 0),
             Optional.empty(),
-            Backing.NONE);
+            CoopCredit.NONE);
 
     /**
      * The account that has lately come nearest to one of its own limits, so that a steward can see whom to talk to. It
@@ -67,7 +72,7 @@ public record Coop(
     }
 
     /** Only for one that has its tree, which comes first in the record. */
-    public Coop withBacking(Backing changed) {
+    public Coop withBacking(CoopCredit changed) {
         return new Coop(budget, usage, unarchived, heaviest, tree, changed);
     }
 
@@ -78,7 +83,7 @@ public record Coop(
                 Unarchived.decode(in),
                 new Heaviest(in.varint(), in.choice(Quota.values()), in.varint(), in.varint()),
                 in.remaining() > 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
-                in.remaining() > 0 ? Backing.decode(in) : Backing.NONE);
+                in.remaining() > 0 ? CoopCredit.decode(in) : CoopCredit.NONE);
     }
 
     @Override
@@ -91,7 +96,7 @@ public record Coop(
                 .varint(heaviest.percent)
                 .varint(heaviest.timeMillis);
         tree.ifPresent(root -> root.encode(out));
-        if (!backing.equals(Backing.NONE)) {
+        if (!backing.equals(CoopCredit.NONE)) {
             backing.encode(out);
         }
     }

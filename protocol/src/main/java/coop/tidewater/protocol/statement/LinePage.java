@@ -53,6 +53,12 @@ public record LinePage(LineChain before, byte[] lines) {
         return end == lines.length ? this : new LinePage(before, Arrays.copyOf(lines, end));
     }
 
+    /** Only the lines above that position. */
+    public LinePage above(long position) {
+        LinePage older = through(position);
+        return new LinePage(older.walk(_ -> {}), Arrays.copyOfRange(lines, older.lines.length, lines.length));
+    }
+
     /** Pages that follow one another, as one. */
     public static LinePage joining(List<LinePage> oldestFirst) {
         var lines = new Encoder(

@@ -10,16 +10,16 @@ import coop.tidewater.protocol.wire.MalformedException;
  * @param ceiling the most that the federation lets it back
  * @param backed the sum over its accounts' {@link CreditLine}s. It is above the ceiling only if a vote has lowered that
  */
-public record Backing(long ceiling, long backed) {
-    public static final Backing NONE = new Backing(0, 0);
+public record CoopCredit(long ceiling, long backed) {
+    public static final CoopCredit NONE = new CoopCredit(0, 0);
 
     /** Negative while it is over its ceiling. */
     public long room() {
         return ceiling - backed;
     }
 
-    static Backing decode(Decoder in) {
-        var backing = new Backing(in.varint(), in.varint());
+    static CoopCredit decode(Decoder in) {
+        var backing = new CoopCredit(in.varint(), in.varint());
         MalformedException.require(!backing.equals(NONE), "a co-op without credit does not say so");
         return backing;
     }

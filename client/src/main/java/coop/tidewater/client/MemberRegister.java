@@ -1,0 +1,82 @@
+package coop.tidewater.client;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * People who are to get accounts, with the balances that they bring. A {@link RegisterInviter} opens those.
+ *
+ * @param name is on both statements, beside each balance. The people's names are never sent
+ */
+public record MemberRegister(String name, List<Row> rows) {
+    public static final String USUAL_NAME = "Brought forward";
+
+    private static final int MAX_NAME_BYTES = 40;
+    private static final int MARK_BYTES = 8;
+    private static final Pattern REFERENCE = Pattern.compile("(.+) \\((\\p{XDigit}{" + 2 * MARK_BYTES + "})\\)");
+
+    public record Row(String name, long balance, long creditLimit) {
+        public Row {
+            NameCard.requireName(name);
+            require(creditLimit >= 0, "a credit limit is written without a minus");
+        }
+
+        long backed() {
+            return Math.max(creditLimit, -balance);
+        }
+    }
+
+    public MemberRegister {
+        NameCard.requireName(name);
+        require(
+                name.getBytes(UTF_8).length <= MAX_NAME_BYTES,
+                "a register's name has at most " + MAX_NAME_BYTES + " bytes");
+    }
+
+    /** Each row's key follows from the person's name, and from how many before them have that name. So rows may be added, or sorted. */
+    List<Hash> ticketSeeds(Hash secret) {
+        var namesakes = new HashMap<String, Integer>();
+        var seeds = new ArrayList<Hash>(rows.size());
+        String register = PaymentName.fold(name);
+        for (Row row : rows) {
+            String person = PaymentName.fold(row.name);
+            var out = new Encoder().text("commons/ticket/1");
+            secret.encode(out);
+            seeds.add(Hash.of(out.text(register).text(person).varint(namesakes.merge(person, 1, Integer::sum))));
+        }
+        return seeds;
+    }
+
+    static String markOf(PublicKey ticket) {
+        return HexFormat.of().formatHex(ticket.bytes(), 0, MARK_BYTES);
+    }
+
+    String referenceFor(PublicKey ticket) {
+        return name + " (" + markOf(ticket) + ")";
+    }
+
+    /** Present if the steward's line is that of one of this register's accounts. */
+    Optional<String> markIn(StatementLine line) {
+        Matcher reference = REFERENCE.matcher(line.reference());
+        return line.number() != StatementLine.NOT_SIGNED
+                        && line.verdict() == Verdict.DONE
+                        && reference.matches()
+                        && PaymentName.same(reference.group(1), name)
+                ? Optional.of(reference.group(2))
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,217 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.OfferWithBalance;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.AccountCard;
+import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Opens an account for each row of a {@link MemberRegister}, and gives the links to them. The steward's statement shows which rows have
+ * theirs, and the ledger opens none twice. So it keeps no record, and is safe to run again at any time. It blocks.
+ *
+ * {@snippet :
+ * List<Invited> links = new RegisterInviter(client, steward, steward.registerSecret(), nodes, Duration.ofDays(14)).invite(register, _ -> {});
+ * }
+ *
+ * @param secret the links follow from it. Keep the first, to go on after a change of keys
+ */
+public record RegisterInviter(LedgerClient client, Member steward, Hash secret, List<String> nodes, Duration life) {
+    private static final int OPEN_AT_ONCE = 2_048;
+    private static final int MAX_SIGNINGS = 4;
+
+    public enum Status {
+        WAITING,
+        TAKEN,
+        LAPSED,
+        /** It waits, behind a link that was made since. */
+        REPLACED
+    }
+
+    /** @param link present while it is waiting */
+    public record Invited(long account, Status status, Optional<SharedLink.Invitation> link) {}
+
+    /**
+     * In the order of the rows.
+     *
+     * @param progress is told how many rows are done
+     * @throws IllegalStateException if the rows do not fit what was opened before, the steward's funds or the co-op's ceiling
+     */
+    public List<Invited> invite(MemberRegister register, IntConsumer progress) {
+        List<MemberRegister.Row> rows = register.rows();
+        List<SigningKey> tickets = register.ticketSeeds(secret).parallelStream()
+                .map(seed -> SigningKey.fromSeed(seed.bytes()))
+                .toList();
+        Map<Integer, Long> opened = check(register, tickets);
+        var invited = new Invited[rows.size()];
+        int[] done = {0};
+        // The debts come first, since they pay the steward.
+        for (boolean isDebt : List.of(true, false)) {
+            IntStream.range(0, rows.size())
+                    .filter(row -> (rows.get(row).balance() < 0) == isDebt)
+                    .boxed()
+                    .gather(Gatherers.mapConcurrent(
+                            OPEN_AT_ONCE,
+                            row -> Map.entry(
+                                    row,
+                                    opened.get(row) instanceof Long account
+                                            ? lookUp(account, rows.get(row), tickets.get(row))
+                                            : open(register, rows.get(row), tickets.get(row)))))
+                    .forEach(result -> {
+                        invited[result.getKey()] = result.getValue();
+                        progress.accept(++done[0]);
+                    });
+        }
+        return List.of(invited);
+    }
+
+    /** Gives a new link to each account that is not taken, and ends its old one. Nothing can make these links again. */
+    public List<Invited> renew(MemberRegister register, List<Invited> invited) {
+        return IntStream.range(0, invited.size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        OPEN_AT_ONCE, row -> renew(register.rows().get(row), invited.get(row))))
+                .toList();
+    }
+
+    private Invited renew(MemberRegister.Row row, Invited before) {
+        if (before.status == Status.TAKEN) {
+            return before;
+        }
+        var ticket = SigningKey.generate();
+        perform(new Operation.OfferAccount(
+                NewKey.forEnrolment(ticket), life.toSeconds(), OptionalLong.of(before.account)));
+        return lookUp(before.account, row, ticket);
+    }
+
+    /** Gives the accounts that are open already, by row. */
+    private Map<Integer, Long> check(MemberRegister register, List<SigningKey> tickets) {
+        Reading<Account> own =
+                client.readNewest(new Query.OfAccount(steward.account())).join();
+        require(!Version1Forms.isInVersion1(client.verifier()), "the network has not yet moved to version 2");
+        require(own.value().filter(Account::steward).isPresent(), Verdict.NOT_A_STEWARD.reason());
+        var unmatched = new HashMap<String, StatementLine>();
+        Statement.of(client, steward.account(), Statement.Period.ALL, own)
+                .read(entry -> register.markIn(entry.line()).ifPresent(mark -> unmatched.put(mark, entry.line())));
+
+        var opened = new HashMap<Integer, Long>();
+        var fresh = new ArrayList<MemberRegister.Row>();
+        Unit unit = client.unit().join();
+        for (int index = 0; index < tickets.size(); index++) {
+            MemberRegister.Row row = register.rows().get(index);
+            StatementLine line =
+                    unmatched.remove(MemberRegister.markOf(tickets.get(index).publicKey()));
+            if (line == null) {
+                fresh.add(row);
+            } else if (line.change() == -row.balance()) {
+                opened.put(index, line.counterparty());
+            } else {
+                throw refusal(
+                        "%s has account %s already, which was opened with %s. Put that back, and pay any difference"
+                                .formatted(
+                                        row.name(), AccountName.of(line.counterparty()), unit.format(-line.change())));
+            }
+        }
+        if (!fresh.isEmpty() && !unmatched.isEmpty()) {
+            throw refusal(
+                    "this register has opened account "
+                            + AccountName.of(
+                                    unmatched.values().iterator().next().counterparty())
+                            + " for a name that is not in the file, or from another device, and that could be "
+                            + fresh.getFirst().name()
+                            + ". Use the names and the device as they were, or give only the new members, as a register of another name");
+        }
+        requireRoomFor(fresh, own.value().orElseThrow(), unit);
+        return opened;
+    }
+
+    private void requireRoomFor(List<MemberRegister.Row> rows, Account own, Unit unit) {
+        long net = rows.stream().mapToLong(MemberRegister.Row::balance).reduce(0, Math::addExact);
+        long backed = rows.stream().mapToLong(MemberRegister.Row::backed).reduce(0, Math::addExact);
+        Coop coop =
+                client.readNewest(new Query.OfCoop(own.coop())).join().value().orElseThrow();
+        long room = Math.max(0, coop.backing().room());
+        require(
+                net <= own.spendable(),
+                "the balances come to " + unit.format(net) + ", and the steward can spend "
+                        + unit.format(own.spendable()));
+        require(
+                backed <= room,
+                "the debts and limits come to " + unit.format(backed) + ", and the co-op's ceiling has room for "
+                        + unit.format(room));
+    }
+
+    private Invited open(MemberRegister register, MemberRegister.Row row, SigningKey ticket) {
+        Outcome outcome = perform(new OfferWithBalance(
+                NewKey.forEnrolment(ticket),
+                life.toSeconds(),
+                row.balance(),
+                row.creditLimit(),
+                register.referenceFor(ticket.publicKey())));
+        long account = outcome.created()
+                .orElseThrow(() -> new IllegalStateException("it has stopped at " + row.name() + ", because "
+                        + outcome.verdict().reason() + ". A repeat goes on from there"));
+        return outcome.succeeded() ? waiting(account, row, ticket) : lookUp(account, row, ticket);
+    }
+
+    /** Another of the steward's devices may use a number first. */
+    private Outcome perform(Operation offer) {
+        for (int signings = 1; ; signings++) {
+            try {
+                return client.submit(steward.sign(offer)).join().outcome();
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof ActionClosedException) || signings == MAX_SIGNINGS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Invited lookUp(long account, MemberRegister.Row row, SigningKey ticket) {
+        Reading<AccountCard> card = Cards.of(client, account).join();
+        Access access = card.value().orElseThrow().accessAt(card.block().timeMillis());
+        if (access.isOffered() && access.keys().contains(ticket.publicKey())) {
+            return waiting(account, row, ticket);
+        }
+        return new Invited(
+                account,
+                access.isOffered() ? Status.REPLACED : access.hasLapsed() ? Status.LAPSED : Status.TAKEN,
+                Optional.empty());
+    }
+
+    private Invited waiting(long account, MemberRegister.Row row, SigningKey ticket) {
+        var link = SharedLink.Invitation.of(
+                client.verifier().network(), nodes, account, ticket, steward.attest(account, row.name()));
+        return new Invited(account, Status.WAITING, Optional.of(link));
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw refusal(otherwise);
+        }
+    }
+
+    private static IllegalStateException refusal(String reason) {
+        return new IllegalStateException("nothing was sent, because " + reason);
+    }
+}

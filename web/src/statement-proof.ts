@@ -1,0 +1,81 @@
+/** All that a statement rests on, as a file that anyone can check offline (PROTOCOL.md, section 6.1). */
+import { Anchor, EpochChange, Genesis } from "./blocks.ts";
+import { LinePage, openPage, pageOf } from "./lines.ts";
+import { Answer, queries } from "./queries.ts";
+import {
+  beginningOf,
+  type Footing,
+  type ProvedStatement,
+  type Statement,
+  type StatementRow,
+  withBalances,
+  within,
+} from "./statement.ts";
+import { Unit } from "./unit.ts";
+import { prove } from "./unproved.ts";
+import type { Verifier } from "./verifier.ts";
+import { concat, list, Reader, record, text, union, varint, where } from "./wire.ts";
+
+const LABEL = "commons/statement/1";
+/** So many of the longest lines fit in a page. */
+const PAGE_LINES = 4_096;
+
+const Head = record({
+  label: where(text, (label) => label === LABEL, "it does not begin as a statement's proof does"),
+  genesis: Genesis,
+  changes: list(EpochChange),
+  account: varint,
+  period: record({ from: varint, until: varint }),
+  zone: text,
+  answer: Answer,
+});
+const Part = union({ page: [0, { page: LinePage }], earlier: [1, { block: Anchor }] });
+
+export const isStatementProof = (file: Uint8Array) => new Reader(file).skips(text.encode(LABEL));
+
+/** It also shows the account's record at a later block, its lines up to that block, and its last line before the period. */
+export function statementProof(verifier: Verifier, { account, period, grounds }: ProvedStatement): Uint8Array {
+  const { answer, lines, earlier } = grounds;
+  const zone = Intl.DateTimeFormat().resolvedOptions().timeZone?.replace("Etc/Unknown", "") || "UTC";
+  const parts = [
+    Head.encode({ label: LABEL, ...verifier.lineage(answer.anchor.header.epoch), account, period, zone, answer }),
+  ];
+  for (let first = 0; first < lines.length; first += PAGE_LINES)
+    parts.push(Part.encode({ kind: "page", page: pageOf(lines.slice(first, first + PAGE_LINES)) }));
+  if (earlier) parts.push(Part.encode({ kind: "earlier", block: earlier }));
+  return concat(...parts);
+}
+
+/** No line is left out up to `position`. */
+export type CheckedStatement = Statement & { readonly position: bigint };
+
+export async function checkStatementProof(verifier: Verifier, file: Uint8Array): Promise<CheckedStatement> {
+  const reader = new Reader(file);
+  const { account, period, answer, genesis, changes } = Head.read(reader);
+  await verifier.checkLineage({ genesis, changes }, answer.anchor.header.epoch);
+  const { value, time, position } = verifier.checkAnswer(queries.account(account), answer.proof, answer.anchor, 0n);
+  prove(value, "state", "there is no such account");
+  prove(period.until - 1n <= time, "position", "the block is from before the period's end");
+  prove(period.until > genesis.time && period.until >= period.from, "position", "there was no such period");
+  const rows: StatementRow[] = [];
+  for (
+    let rest: Footing = value;
+    rest.lines.position > 0n && (rows.at(-1)?.line.time ?? period.from) >= period.from;
+  ) {
+    const part = Part.read(reader);
+    if (part.kind === "earlier") {
+      const { header, certificate } = part.block;
+      prove(
+        certificate && rest.lines.position <= header.position && header.time < period.from,
+        "lines",
+        "lines are left out that may be of the period",
+      );
+      verifier.checkHeader({ header, certificate });
+      break;
+    }
+    for (const row of withBalances(openPage(part.page, rest.lines), rest.balance)) rows.push(row);
+    rest = beginningOf(rows.at(-1) as StatementRow);
+  }
+  prove(reader.remaining === 0, "lines", "the file goes on after the statement's end");
+  return { account, unit: genesis.unit ?? Unit.CREDITS, position, ...within(period, rows, value.balance) };
+}
