@@ -1,9 +1,26 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.block.BlockHeader;
 /**
  * How often a ledger turns to its disk. A checkpoint is taken when any of its three limits is reached; they bound the
- * replay at a start, and the memory that waits to be saved. None is a time, so a simulation repeats exactly.
+ * replay at a start, and the memory that waits to be saved.
+ *
+ * @param minBlockMillis blocks that come faster than this count by their time, so a quicker beat brings no more syncs or checkpoints.
+ *     It is the blocks' own time, so all nodes decide alike
  */
-public record Cadence(int blocksPerSync, int blocksPerCheckpoint, int actionsPerCheckpoint, int bytesPerCheckpoint) {
-    public static final Cadence STANDARD = new Cadence(16, 4096, 1 << 17, 96 << 20);
+public record Cadence(int blocksPerSync, int blocksPerCheckpoint, int actionsPerCheckpoint, int bytesPerCheckpoint, int minBlockMillis) {
+    public static final Cadence STANDARD = new Cadence(16, 4096, 1 << 17, 96 << 20, 125);
+
+    /** The blocks' time may stand still, if the nodes' clocks have been set back. */
+    private static final int MAX_STRETCH = 8;
+
+    public Cadence(int blocksPerSync, int blocksPerCheckpoint, int actionsPerCheckpoint, int bytesPerCheckpoint) {
+        this(blocksPerSync, blocksPerCheckpoint, actionsPerCheckpoint, bytesPerCheckpoint, 0);
+    }
+
+    /** How many blocks it counts from one to the other. */
+    long blocksBetween(BlockHeader earlier, BlockHeader later) {
+        long blocks = later.height() - earlier.height();
+        return minBlockMillis == 0 ? blocks : Math.clamp((later.timeMillis() - earlier.timeMillis()) / minBlockMillis, blocks / MAX_STRETCH, blocks);
+    }
 }

@@ -9,7 +9,7 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 
-/** Gets certified blocks onto the disk at once, and the state that they lead to at checkpoints. */
+/** Gets certified blocks onto the disk, and the state that they lead to at checkpoints. */
 final class Checkpointer {
     private final State state;
     private final WriteBehind disk;
@@ -19,6 +19,7 @@ final class Checkpointer {
     private volatile Checkpoint checkpoint;
     private Batch sinceCheckpoint = new Batch();
     private long bodyBytesSinceCheckpoint;
+private BlockHeader lastSynced;
     private Manifest manifest;
     private volatile Anchor durable;
 
@@ -30,6 +31,7 @@ final class Checkpointer {
         this.index = index;
         this.cadence = cadence;
         this.durable = checkpoint.anchor();
+this.lastSynced = durable.header();
         this.manifest = shelve();
     }
 
@@ -37,11 +39,11 @@ final class Checkpointer {
     void publish(Receipts receipts, BlockMaker.Link link) {
         var withBlock = new Batch();
         History.save(receipts.block(), link, withBlock);
-        advance(receipts, link, withBlock, () -> disk.submit(withBlock));
+        advance(receipts, link, withBlock, () -> disk.submitBlock(withBlock));
         BlockHeader header = receipts.block().header();
         if (header.endsEpoch()) {
             sync(); // Events of the next epoch must never be on a disk that lacks its roster.
-        } else if (header.height() % cadence.blocksPerSync() == 0) {
+        } else if (cadence.blocksBetween(lastSynced, header) >= cadence.blocksPerSync()) {
             startSync();
         }
     }
@@ -69,7 +71,7 @@ final class Checkpointer {
     private boolean isCheckpointDue() {
         BlockHeader last = checkpoint.anchor().header();
         BlockHeader now = state.anchor().header();
-        return now.height() - last.height() >= cadence.blocksPerCheckpoint()
+        return cadence.blocksBetween(last, now) >= cadence.blocksPerCheckpoint()
                 || now.position() - last.position() >= cadence.actionsPerCheckpoint()
                 || sinceCheckpoint.sizeBytes() + state.pages().unsavedBytes() + bodyBytesSinceCheckpoint
                         >= cadence.bytesPerCheckpoint();
@@ -124,6 +126,7 @@ final class Checkpointer {
 
     void startSync() {
         Anchor newest = state.anchor();
+lastSynced = newest.header();
         disk.sync(() -> durable = newest);
     }
 

@@ -50,7 +50,7 @@ public final class BlockLines {
     }
 
     /** @param chains is given each account that has lines, in order, and must extend its chain */
-    SortedGroups write(BiConsumer<Long, UnaryOperator<LineChain>> chains) {
+    LineLog write(BiConsumer<Long, UnaryOperator<LineChain>> chains) {
         var log = new LineLog(timeMillis, lines.length);
         accounts().forEach(account -> chains.accept(account, before -> write(account, before, log)));
         return log;

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.lines;
 
+import java.util.List;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
@@ -67,72 +68,49 @@ public final class LineLog implements SortedGroups {
 
     private SortedGroups sheetsOf(long account) {
         var sheets = new SheetWriter();
-        for (var groups = new Groups(firstLineFrom(account)); groups.isAt(account); ) {
-            sheets.accept(groups.next());
-        }
-        return sheets.finish().open();
-    }
+new SortedLines(sorted(account, Math.min(account, Integer.MAX_VALUE) + 1), this::entry).forEachRemaining(sheets);
+return sheets.finish().open();
+}
 
-    @Override
-    public Iterator<LineGroup> groups() {
-        return new Groups(firstLineFrom(0));
-    }
+@Override
+public Iterator<LineGroup> groups() {
+return new SortedLines(sorted(0, Integer.MAX_VALUE), this::entry);
+}
 
-    private synchronized int firstLineFrom(long account) {
-        if (!isSorted) {
-            sort();
-        }
-        int found = Arrays.binarySearch(lines, 0, count, account << Integer.SIZE);
-        return found < 0 ? -found - 1 : found;
-    }
+/** The groups of consecutive blocks, in which an account's lines are joined. */
+static Iterator<LineGroup> groupsOf(List<LineLog> blocks) {
+var all = new long[blocks.stream().mapToInt(block -> block.count).sum()];
+var blockOf = new int[all.length];
+var firstPlaces = new int[blocks.size() + 1];
+for (int block = 0; block < blocks.size(); block++) {
+firstPlaces[block + 1] = blocks.get(block).copyLinesTo(all, firstPlaces[block]);
+Arrays.fill(blockOf, firstPlaces[block], firstPlaces[block + 1], block);
+}
+return new SortedLines(SortedLines.byAccount(all), place -> blocks.get(blockOf[place]).entry(place - firstPlaces[blockOf[place]]));
+}
 
-    /** The entries move too, so that a merge of many blocks reads each from end to end. */
-    private void sort() {
-        Arrays.sort(lines, 0, count);
-        byte[] unsorted = entries.toBytes();
-        var sortedStarts = new int[count + 1];
-        entries.clear();
-        for (int line = 0; line < count; line++) {
-            int place = (int) lines[line];
-            int end = place + 1 < count ? starts[place + 1] : unsorted.length;
-            sortedStarts[line + 1] =
-                    entries.raw(unsorted, starts[place], end - starts[place]).size();
-        }
-        starts = sortedStarts;
-        isSorted = true;
-    }
+private synchronized int copyLinesTo(long[] all, int firstPlace) {
+for (int line = 0; line < count; line++) {
+all[firstPlace + line] = lines[line] + firstPlace;
+}
+return firstPlace + count;
+}
 
-    private final class Groups implements Iterator<LineGroup> {
-        private final Encoder encoded = new Encoder();
-        private int next;
+private synchronized long[] sorted(long firstAccount, long endAccount) {
+if (!isSorted) {
+Arrays.sort(lines, 0, count);
+isSorted = true;
+}
+return Arrays.copyOfRange(lines, countBelow(firstAccount), countBelow(endAccount));
+}
 
-        Groups(int first) {
-            this.next = first;
-        }
+private int countBelow(long account) {
+int found = Arrays.binarySearch(lines, 0, count, Math.clamp(account, 0L, Integer.MAX_VALUE) << Integer.SIZE);
+return found < 0 ? -found - 1 : found;
+}
 
-        @Override
-        public boolean hasNext() {
-            return next < count;
-        }
-
-        boolean isAt(long account) {
-            return hasNext() && lines[next] >>> Integer.SIZE == account;
-        }
-
-        @Override
-        public LineGroup next() {
-            long account = lines[next] >>> Integer.SIZE;
-            int first = next;
-            LineChain before = LineChain.EMPTY;
-            LineGroup.Numbers signed = LineGroup.Numbers.NONE;
-            for (encoded.clear(); isAt(account) && encoded.size() < LineGroup.FULL_BYTES; next++) {
-                var in = new Decoder(entries.buffer(), starts[next], starts[next + 1] - starts[next]);
-                LineChain extended = LineChain.decode(in);
-                before = next == first ? extended : before;
-                signed = signed.and(LineGroup.Numbers.of(in.varint() - 1));
-                encoded.raw(entries.buffer(), in.position(), in.remaining());
-            }
-            return new LineGroup(account, next - first, signed, new LinePage(before, encoded.toBytes()));
-        }
-    }
+private Decoder entry(int place) {
+int end = place + 1 < count ? starts[place + 1] : entries.size();
+return new Decoder(entries.buffer(), starts[place], end - starts[place]);
+}
 }

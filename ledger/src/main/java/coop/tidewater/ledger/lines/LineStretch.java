@@ -27,7 +27,7 @@ public final class LineStretch {
     public record Written(
             long afterPosition,
             BlockHeader lastBlock,
-            List<SortedGroups> lines,
+            List<LineLog> lines,
             SortedMap<Long, LineChain> chainsBefore) {}
 
     private final List<Part> parts;
@@ -75,7 +75,7 @@ public final class LineStretch {
     public Written writeFrom(byte[] claimed, LongFunction<LineChain> provedAfter) {
         SortedMap<Long, LineChain> before = Decoder.whole(claimed, this::decodeChains);
         var chains = new TreeMap<>(before);
-        var lines = new ArrayList<SortedGroups>();
+        var lines = new ArrayList<LineLog>();
         for (Part part : parts) {
             lines.add(part.lines.write((account, extend) ->
                     chains.put(account, extend.apply(Objects.requireNonNull(chains.get(account))))));

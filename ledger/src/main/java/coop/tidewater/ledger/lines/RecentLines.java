@@ -38,7 +38,7 @@ public final class RecentLines implements LineSource {
         }
     }
 
-    private record Unsaved(BlockHeader block, SortedGroups lines) {}
+    private record Unsaved(BlockHeader block, LineLog lines) {}
 
     private final Store store;
     private final WriteBehind disk;
@@ -64,7 +64,7 @@ public final class RecentLines implements LineSource {
     }
 
     /** To be called before readers see the block. */
-    public void add(BlockHeader block, SortedGroups lines) {
+    public void add(BlockHeader block, LineLog lines) {
         if (block.actionCount() == 0) {
             return;
         }
@@ -105,9 +105,9 @@ public final class RecentLines implements LineSource {
         disk.then(_ -> note(volume, last.position()));
     }
 
-    private static Saved merge(long after, BlockHeader last, List<SortedGroups> lines, Consumer<Run> toSave) {
+    private static Saved merge(long after, BlockHeader last, List<LineLog> lines, Consumer<Run> toSave) {
         var writer = new SheetWriter();
-        GroupMerge.merge(lines, 0, writer);
+        LineLog.groupsOf(lines).forEachRemaining(writer);
         SheetWriter.Written written = writer.finish();
         var volume = new Saved(after, last.height(), writer.sizeBytes());
         var run = new Run.Builder(Table.LINE_SHEETS, 1 + written.sheets().size(), LineSheet.FULL_BYTES + 256);
@@ -154,8 +154,7 @@ public final class RecentLines implements LineSource {
         return Optional.ofNullable(unsaved.ceilingEntry(position))
                 .map(Map.Entry::getValue)
                 .filter(recent -> recent.block.firstPosition() <= position)
-                .map(Unsaved::lines)
-                .or(() -> Optional.ofNullable(saved.ceilingEntry(position))
+                .<SortedGroups>map(Unsaved::lines).or(() -> Optional.ofNullable(saved.ceilingEntry(position))
                         .map(Map.Entry::getValue)
                         .filter(volume -> volume.after < position)
                         .flatMap(volume -> read(volume.height * KEYS_PER_VOLUME)));

@@ -36,23 +36,7 @@ public record FoundingFiles(Path folder) {
 
     /** Many threads may write at once, if their runs do not overlap. */
     public void write(Run run) {
-        write(run, folder.resolve("%s%016x.sst".formatted(prefixOf(run.table()), run.key(0))));
-    }
-
-    static void write(Run run, Path file) {
-        try (var environment = new EnvOptions();
-                var options = new Options()
-                        .setCompressionType(CompressionType.NO_COMPRESSION)
-                        .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(RocksStore.BLOCK_BYTES));
-                var writer = new SstFileWriter(environment, options)) {
-            writer.open(file.toString());
-            for (int i = 0; i < run.size(); i++) {
-                writer.put(RocksStore.keyBytes(run.key(i)), run.value(i));
-            }
-            writer.finish();
-        } catch (RocksDBException e) {
-            throw new StoreException("cannot write " + file, e);
-        }
+        SortedFile.write(List.of(run), folder.resolve("%s%016x.sst".formatted(prefixOf(run.table()), run.key(0))));
     }
 
     void requireWhole() {

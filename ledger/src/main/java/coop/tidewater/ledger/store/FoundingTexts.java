@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.store;
 
+import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -76,7 +77,7 @@ public final class FoundingTexts {
     /** The old file is never changed, since a store may have it as a hard link. */
     private static void replace(Path file, Run texts) throws IOException {
         Path draft = file.resolveSibling("draft");
-        FoundingFiles.write(texts, draft);
+        SortedFile.write(List.of(texts), draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -16,7 +16,10 @@ public interface Store extends AutoCloseable {
     /** Visits a whole table in order of key, a piece at a time. */
     void scan(Table table, Consumer<Run> visitor);
 
-    /** Writes all of the runs or none. Power loss may undo the writes since the last sync, but only from the newest back. */
+    /**
+ * Writes all of the runs or none. Power loss may undo the writes since the last sync, but only from the newest back. What they put into a
+ * {@linkplain Table#BULK bulk table} may remain.
+ */
     void write(List<Run> runs);
 
     void sync();

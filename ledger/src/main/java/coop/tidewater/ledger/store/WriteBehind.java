@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,11 +21,16 @@ public final class WriteBehind {
     /** When the disk is this far behind, the writer waits for it. */
     private static final long MAX_WAITING_BYTES = 256 << 20;
 
-    private final Store store;
+    private static final long MIN_GATHERED_BATCH_BYTES = 128 << 10;
+private static final long MAX_GATHERED_BYTES = 24 << 20;
+
+private final Store store;
     private final Executor executor;
     private final Deque<Batch> newestFirst = new ConcurrentLinkedDeque<>();
     private final AtomicLong waitingBytes = new AtomicLong();
-    private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
+    private final List<Batch> gathered = new ArrayList<>();
+private long gatheredBytes;
+private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
     private volatile @Nullable Throwable failure;
 
     public WriteBehind(Store store, Executor executor) {
@@ -49,16 +56,41 @@ public final class WriteBehind {
 
     /** Never waits for the executor. The batch must not change from here on. */
     public void submit(Batch batch) {
-        newestFirst.addFirst(batch);
-        waitingBytes.addAndGet(batch.sizeBytes());
-        enqueue(() -> {
-            store.write(batch.merged());
-            newestFirst.removeLast();
-            waitingBytes.addAndGet(-batch.sizeBytes());
-        });
-    }
+        gather(batch);
+writeGathered();
+}
 
-    /** Calls back once all that is submitted so far would survive power loss. */
+/** The same for a block. Long ones wait for those that follow, or for any other step, since they are cheaper to write together. */
+public void submitBlock(Batch batch) {
+gather(batch);
+if (batch.sizeBytes() < MIN_GATHERED_BATCH_BYTES || gatheredBytes >= MAX_GATHERED_BYTES) {
+writeGathered();
+}
+}
+
+private void gather(Batch batch) {
+newestFirst.addFirst(batch);
+waitingBytes.addAndGet(batch.sizeBytes());
+gathered.add(batch);
+gatheredBytes += batch.sizeBytes();
+}
+
+private void writeGathered() {
+if (gathered.isEmpty()) {
+return;
+}
+List<Batch> batches = List.copyOf(gathered);
+long bytes = gatheredBytes;
+gathered.clear();
+gatheredBytes = 0;
+enqueue(() -> {
+store.write(batches.stream().flatMap(batch -> batch.merged().stream()).toList());
+batches.forEach(_ -> newestFirst.removeLast());
+waitingBytes.addAndGet(-bytes);
+});
+}
+
+/** Calls back once all that is submitted so far would survive power loss. */
     public void sync(Runnable whenDurable) {
         enqueue(() -> {
             store.sync();
@@ -88,6 +120,7 @@ public final class WriteBehind {
     }
 
     private void enqueue(Runnable step) {
+writeGathered();
         Runnable unlessFailed = () -> {
             if (failure == null) {
                 step.run();

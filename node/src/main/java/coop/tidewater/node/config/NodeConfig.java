@@ -117,7 +117,8 @@ public record NodeConfig(
                 standard.blocksPerSync(),
                 snapshotBlocks,
                 standard.actionsPerCheckpoint(),
-                standard.bytesPerCheckpoint());
+                standard.bytesPerCheckpoint(),
+snapshotBlocks < standard.blocksPerCheckpoint() ? 0 : standard.minBlockMillis());
     }
 
     public ReplayLimit replayLimit() {
