@@ -1,5 +1,9 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.tree.TreeRoot;
+import coop.tidewater.protocol.tree.OwnerTree;
+import coop.tidewater.ledger.rules.SpaceSalt;
 import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.ledger.rules.RoleChange;
 import coop.tidewater.ledger.state.RecordCells;
@@ -51,7 +55,7 @@ import java.util.stream.IntStream;
  * so there may be far more of them than memory holds. The same calls give the same genesis on any machine.
  */
 public final class Founding implements AutoCloseable {
-    private static final int RECORDS_PER_RUN = 1 << 18;
+    
 
     private final Consumer<Run> sink;
     private final long timeMillis;
@@ -60,7 +64,8 @@ public final class Founding implements AutoCloseable {
     private final List<Space> spaces = new ArrayList<>();
     private final FoundingCoops coops = new FoundingCoops();
     private final FoundingPosts posts;
-    private final FoundingTrees trees;
+    private final FoundingRoles roles = new FoundingRoles(memory);
+private final FoundingTables tables;
     private final MessageDigest secrets = Hash.newDigest();
     private long supply;
 
@@ -69,7 +74,7 @@ public final class Founding implements AutoCloseable {
 
     private Founding(Consumer<Run> sink, Executor workers, long timeMillis) {
         this.sink = sink;
-        this.trees = new FoundingTrees(sink);
+        this.tables = new FoundingTables(sink, workers, memory);
         this.timeMillis = timeMillis;
         this.posts = new FoundingPosts(sink, workers, timeMillis);
     }
@@ -97,11 +102,13 @@ public final class Founding implements AutoCloseable {
         check(
                 account.balance() >= 0 && account.balance() <= Long.MAX_VALUE - supply,
                 "the credits do not fit in 63 bits");
-        coops.addAccount(account.coop());
-        trees.addAccount(account.coop(), accounts.size());
-        supply += account.balance();
-        accounts.set(accounts.size(), account.bytes());
-        return accounts.size() - 1L;
+        coops.addAccount(account.coop(), accounts.size());
+roles.addAccount(accounts.size());
+supply += account.balance();
+byte[] record = account.bytes();
+accounts.set(accounts.size(), record);
+secrets.update(record);
+return accounts.size() - 1L;
     }
 
     /** The first salts come from the accounts, which may be guessed, and from these: bytes that only the founders know. */
@@ -136,36 +143,20 @@ public final class Founding implements AutoCloseable {
     /** Nobody is charged for a founding space. */
     public long addSpace(String name, boolean open) {
         spaces.add(Space.empty(name, open));
+roles.addSpace();
         return spaces.size() - 1L;
     }
 
     /** Replaces any role that the account had in that space. */
     public void grant(long account, long space, Role role) {
         checkExist(account, space);
-        Account before = Decoder.whole(accounts.get(account), Account::decode);
-        Roles all = before.roles().hasMore()
-                ? before.roles()
-                        .and(trees.of(Sorts.MORE_ROLES.owner(account))
-                                .entries(Sorts.MORE_ROLES)
-                                .get(true)
-                                .orElseThrow())
-                : before.roles();
-        Roles others = all.without(space);
-        check(
-                role.isInSpace()
-                        ? others.spaceCount() < Roles.MAX_SPACES
-                        : others.invitationCount() < Roles.MAX_INVITATIONS,
-                "an account has too many roles");
-        var change = new RoleChange(account, space, all.in(space), Optional.of(role), account);
-        long heldBytes = before.usage().of(Quota.MEMORY);
-        long moreBytes = Prices.of(role) - change.before().map(Prices::of).orElse(0L);
-        coops.hold(before.coop(), Prices.beyondShare(heldBytes + moreBytes) - Prices.beyondShare(heldBytes));
-        accounts.set(
-                account,
-                before.withRoles(trees.write(change, before.roles()))
-                        .withUsage(before.usage().plus(Quota.MEMORY, moreBytes))
-                        .bytes());
-        spaces.set((int) space, spaces.get((int) space).withRoleChange(change.before(), change.after()));
+        FoundingRoles.Granted granted = roles.grant((int) account, (int) space, role);
+if (granted.coopsBytes() != 0) {
+coops.hold(Decoder.whole(accounts.get(account), Account::decode).coop(), granted.coopsBytes());
+}
+secrets.update(new Encoder(Long.BYTES).varint(account).varint(space).toBytes());
+RoleChange change = granted.change();
+spaces.set((int) space, spaces.get((int) space).withRoleChange(change.before(), change.after()));
     }
 
     /** Gives the post's number. It gets no salt: the founding state holds its text for good anyway. */
@@ -188,34 +179,21 @@ public final class Founding implements AutoCloseable {
         var governance = new Governance(roster, supply, operators, 0, List.of(), List.of(), 0, 0, archives);
         List<Coop> founded = coops();
         boolean isOfVersion1 = roster.version() == Version.FIRST;
-        if (isOfVersion1) {
-            trees.forget();
-        }
-        IntStream.range(0, accounts.size()).mapToObj(accounts::get).forEach(secrets::update);
         Hash secret = Hash.fromBytes(secrets.digest());
-        var written = Map.of(
-                StateTable.ACCOUNTS,
-                writeAccounts(roster.version(), secret),
-                StateTable.SPACES,
-                write(
-                        Table.SPACES,
-                        spaces.size(),
-                        space -> sealSpace(space, secret).bytes()),
-                StateTable.POSTS,
-                posts.finish(),
-                StateTable.GOVERNANCE,
-                write(Table.GOVERNANCE, 1, only -> governance.bytes()),
-                StateTable.COOPS,
-                write(
-                        Table.COOPS,
-                        founded.size(),
-                        coop -> founded.get(coop)
-                                .withTree(trees.seal(Owner.Kind.COOP, coop))
-                                .bytes()),
-                StateTable.RUNS,
-                write(Table.RUNS, isOfVersion1 ? 0 : 1, only -> Version1Run.MOVED.bytes()));
-        trees.flush();
-        var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.Extent.EMPTY), 0);
+var written = Map.of(
+StateTable.ACCOUNTS,
+tables.write(Table.ACCOUNTS, accounts.size(), _ -> 0, (number, pages) -> account(number, pages, secret, isOfVersion1)),
+StateTable.SPACES,
+tables.write(Table.SPACES, spaces.size(), roles::countOfSpace, (number, pages) -> isOfVersion1 ? spaces.get(number) : space(number, pages, secret)),
+StateTable.POSTS,
+posts.finish(),
+StateTable.GOVERNANCE,
+tables.write(Table.GOVERNANCE, 1, _ -> 0, (_, _) -> governance),
+StateTable.COOPS,
+tables.write(Table.COOPS, founded.size(), coops::accountCount, (id, pages) -> isOfVersion1 ? founded.get(id) : founded.get(id).withTree(treeOfCoop(id, pages))),
+StateTable.RUNS,
+tables.write(Table.RUNS, isOfVersion1 ? 0 : 1, _ -> 0, (_, _) -> Version1Run.MOVED));
+var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.Extent.EMPTY), 0);
         var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root(), unit);
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;
@@ -229,43 +207,38 @@ public final class Founding implements AutoCloseable {
         }
     }
 
-    private Space sealSpace(int number, Hash secret) {
-        Space space = spaces.get(number);
-        if (!space.open()) {
-            trees.saltIfUsed(number, secret);
-        }
-        return space.withTree(trees.seal(Owner.Kind.SPACE, number));
-    }
+    /** Version 1 had neither salts nor trees. */
+private Account account(int number, FoundingTables.Pages pages, Hash secret, boolean isOfVersion1) {
+Account account = Decoder.whole(accounts.get(number), Account::decode);
+OwnerTree tree = FoundingTables.Pages.newTree();
+List<RoleChange> changes = roles.ofMember(number);
+Roles inRecord = Roles.NONE;
+for (RoleChange change : changes) {
+inRecord = change.writeInAccount(inRecord, _ -> tree);
+}
+boolean isSalted = !isOfVersion1 && !account.salt().equals(Salt.NONE);
+return account.withRoles(inRecord)
+.withUsage(account.usage().plus(Quota.MEMORY, FoundingRoles.priceOf(changes)))
+.withTree(isOfVersion1 ? Optional.empty() : pages.seal(Owner.Kind.ACCOUNT, number, tree))
+.withSalt(isSalted ? account.salt().stirredWith(secret, number) : Salt.NONE);
+}
 
-    private StateSummary.Extent writeAccounts(int version, Hash secret) {
-        return write(Table.ACCOUNTS, accounts.size(), number -> {
-            Account account = Decoder.whole(accounts.get(number), Account::decode)
-                    .withTree(trees.seal(Owner.Kind.ACCOUNT, number));
-            return account.salt().equals(Salt.NONE)
-                    ? account.bytes()
-                    : account.withSalt(
-                                    version == Version.FIRST
-                                            ? Salt.NONE
-                                            : account.salt().stirredWith(secret, number))
-                            .bytes();
-        });
-    }
+private Space space(int number, FoundingTables.Pages pages, Hash secret) {
+OwnerTree tree = FoundingTables.Pages.newTree();
+if (!spaces.get(number).open() && roles.countOfSpace(number) > 0) {
+SpaceSalt.stir(tree, number, secret);
+}
+roles.forEachOfSpace(number, change -> change.writeInSpace(_ -> tree));
+return spaces.get(number).withTree(pages.seal(Owner.Kind.SPACE, number, tree));
+}
 
-    private StateSummary.Extent write(Table table, int count, IntFunction<byte[]> record) {
-        var tree = new DenseTree(Optional.of(memory));
-        while (tree.size() < count) {
-            var records = new Run.Builder(table);
-            for (int number = (int) tree.size(); number < count && records.size() < RECORDS_PER_RUN; number++) {
-                records.add(number, record.apply(number));
-            }
-            Run run = records.build();
-            tree.set(Leaves.hashing(run));
-            sink.accept(run);
-        }
-        return new StateSummary.Extent(count, tree.root());
-    }
+private Optional<TreeRoot> treeOfCoop(int id, FoundingTables.Pages pages) {
+OwnerTree tree = FoundingTables.Pages.newTree();
+coops.takeAccountsOf(id).forEach(account -> tree.entries(Sorts.ACCOUNTS).put((long) account, true));
+return pages.seal(Owner.Kind.COOP, id, tree);
+}
 
-    private void checkExist(long account, long space) {
+private void checkExist(long account, long space) {
         check(account >= 0 && account < accounts.size(), "there is no such account");
         check(space >= 0 && space < spaces.size(), "there is no such space");
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import java.util.stream.IntStream;
 import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Counts each co-op's founding members and what they hold, and divides the budgets in proportion. */
 final class FoundingCoops {
     private static final class Tally {
-        int accounts;
-        int declaredMembers;
+        final IntStream.Builder numbers = IntStream.builder();
+int accounts;
+int declaredMembers;
         long memoryBytes;
 
         @Nullable
@@ -27,12 +29,21 @@ final class FoundingCoops {
 
     private final List<Tally> tallies = new ArrayList<>();
 
-    void addAccount(int coop) {
+    void addAccount(int coop, int number) {
+tallyOf(coop).numbers.add(number);
         tallyOf(coop).accounts++;
         hold(coop, Prices.ACCOUNT_BYTES);
     }
 
-    void hold(int coop, long bytes) {
+    int accountCount(int coop) {
+return tallies.get(coop).accounts;
+}
+
+IntStream takeAccountsOf(int coop) {
+return tallies.get(coop).numbers.build();
+}
+
+void hold(int coop, long bytes) {
         tallyOf(coop).memoryBytes += bytes;
     }
 
