@@ -1,6 +1,7 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.protocol.block.BlockHeader;
+
 /**
  * How often a ledger turns to its disk. A checkpoint is taken when any of its three limits is reached; they bound the
  * replay at a start, and the memory that waits to be saved.
@@ -8,7 +9,12 @@ import coop.tidewater.protocol.block.BlockHeader;
  * @param minBlockMillis blocks that come faster than this count by their time, so a quicker beat brings no more syncs or checkpoints.
  *     It is the blocks' own time, so all nodes decide alike
  */
-public record Cadence(int blocksPerSync, int blocksPerCheckpoint, int actionsPerCheckpoint, int bytesPerCheckpoint, int minBlockMillis) {
+public record Cadence(
+        int blocksPerSync,
+        int blocksPerCheckpoint,
+        int actionsPerCheckpoint,
+        int bytesPerCheckpoint,
+        int minBlockMillis) {
     public static final Cadence STANDARD = new Cadence(16, 4096, 1 << 17, 96 << 20, 125);
 
     /** The blocks' time may stand still, if the nodes' clocks have been set back. */
@@ -21,6 +27,9 @@ public record Cadence(int blocksPerSync, int blocksPerCheckpoint, int actionsPer
     /** How many blocks it counts from one to the other. */
     long blocksBetween(BlockHeader earlier, BlockHeader later) {
         long blocks = later.height() - earlier.height();
-        return minBlockMillis == 0 ? blocks : Math.clamp((later.timeMillis() - earlier.timeMillis()) / minBlockMillis, blocks / MAX_STRETCH, blocks);
+        return minBlockMillis == 0
+                ? blocks
+                : Math.clamp(
+                        (later.timeMillis() - earlier.timeMillis()) / minBlockMillis, blocks / MAX_STRETCH, blocks);
     }
 }

@@ -19,7 +19,7 @@ final class Checkpointer {
     private volatile Checkpoint checkpoint;
     private Batch sinceCheckpoint = new Batch();
     private long bodyBytesSinceCheckpoint;
-private BlockHeader lastSynced;
+    private BlockHeader lastSynced;
     private Manifest manifest;
     private volatile Anchor durable;
 
@@ -31,7 +31,7 @@ private BlockHeader lastSynced;
         this.index = index;
         this.cadence = cadence;
         this.durable = checkpoint.anchor();
-this.lastSynced = durable.header();
+        this.lastSynced = durable.header();
         this.manifest = shelve();
     }
 
@@ -126,7 +126,7 @@ this.lastSynced = durable.header();
 
     void startSync() {
         Anchor newest = state.anchor();
-lastSynced = newest.header();
+        lastSynced = newest.header();
         disk.sync(() -> durable = newest);
     }
 

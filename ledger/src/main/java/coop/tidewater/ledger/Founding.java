@@ -1,18 +1,12 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.tree.TreeRoot;
-import coop.tidewater.protocol.tree.OwnerTree;
-import coop.tidewater.ledger.rules.SpaceSalt;
-import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.ledger.rules.RoleChange;
+import coop.tidewater.ledger.rules.SpaceSalt;
 import coop.tidewater.ledger.state.RecordCells;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
-import coop.tidewater.ledger.tree.DenseTree;
-import coop.tidewater.ledger.tree.Leaves;
 import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Unit;
@@ -37,8 +31,11 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.state.Version1Run;
+import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.tree.Sorts;
+import coop.tidewater.protocol.tree.TreeRoot;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -47,15 +44,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Builds the state that a network starts from, and its genesis. One thread calls it. Posts stream through to the disk,
  * so there may be far more of them than memory holds. The same calls give the same genesis on any machine.
  */
 public final class Founding implements AutoCloseable {
-    
 
     private final Consumer<Run> sink;
     private final long timeMillis;
@@ -65,7 +59,7 @@ public final class Founding implements AutoCloseable {
     private final FoundingCoops coops = new FoundingCoops();
     private final FoundingPosts posts;
     private final FoundingRoles roles = new FoundingRoles(memory);
-private final FoundingTables tables;
+    private final FoundingTables tables;
     private final MessageDigest secrets = Hash.newDigest();
     private long supply;
 
@@ -103,12 +97,12 @@ private final FoundingTables tables;
                 account.balance() >= 0 && account.balance() <= Long.MAX_VALUE - supply,
                 "the credits do not fit in 63 bits");
         coops.addAccount(account.coop(), accounts.size());
-roles.addAccount(accounts.size());
-supply += account.balance();
-byte[] record = account.bytes();
-accounts.set(accounts.size(), record);
-secrets.update(record);
-return accounts.size() - 1L;
+        roles.addAccount(accounts.size());
+        supply += account.balance();
+        byte[] record = account.bytes();
+        accounts.set(accounts.size(), record);
+        secrets.update(record);
+        return accounts.size() - 1L;
     }
 
     /** The first salts come from the accounts, which may be guessed, and from these: bytes that only the founders know. */
@@ -143,7 +137,7 @@ return accounts.size() - 1L;
     /** Nobody is charged for a founding space. */
     public long addSpace(String name, boolean open) {
         spaces.add(Space.empty(name, open));
-roles.addSpace();
+        roles.addSpace();
         return spaces.size() - 1L;
     }
 
@@ -151,12 +145,12 @@ roles.addSpace();
     public void grant(long account, long space, Role role) {
         checkExist(account, space);
         FoundingRoles.Granted granted = roles.grant((int) account, (int) space, role);
-if (granted.coopsBytes() != 0) {
-coops.hold(Decoder.whole(accounts.get(account), Account::decode).coop(), granted.coopsBytes());
-}
-secrets.update(new Encoder(Long.BYTES).varint(account).varint(space).toBytes());
-RoleChange change = granted.change();
-spaces.set((int) space, spaces.get((int) space).withRoleChange(change.before(), change.after()));
+        if (granted.coopsBytes() != 0) {
+            coops.hold(Decoder.whole(accounts.get(account), Account::decode).coop(), granted.coopsBytes());
+        }
+        secrets.update(new Encoder(Long.BYTES).varint(account).varint(space).toBytes());
+        RoleChange change = granted.change();
+        spaces.set((int) space, spaces.get((int) space).withRoleChange(change.before(), change.after()));
     }
 
     /** Gives the post's number. It gets no salt: the founding state holds its text for good anyway. */
@@ -180,20 +174,33 @@ spaces.set((int) space, spaces.get((int) space).withRoleChange(change.before(), 
         List<Coop> founded = coops();
         boolean isOfVersion1 = roster.version() == Version.FIRST;
         Hash secret = Hash.fromBytes(secrets.digest());
-var written = Map.of(
-StateTable.ACCOUNTS,
-tables.write(Table.ACCOUNTS, accounts.size(), _ -> 0, (number, pages) -> account(number, pages, secret, isOfVersion1)),
-StateTable.SPACES,
-tables.write(Table.SPACES, spaces.size(), roles::countOfSpace, (number, pages) -> isOfVersion1 ? spaces.get(number) : space(number, pages, secret)),
-StateTable.POSTS,
-posts.finish(),
-StateTable.GOVERNANCE,
-tables.write(Table.GOVERNANCE, 1, _ -> 0, (_, _) -> governance),
-StateTable.COOPS,
-tables.write(Table.COOPS, founded.size(), coops::accountCount, (id, pages) -> isOfVersion1 ? founded.get(id) : founded.get(id).withTree(treeOfCoop(id, pages))),
-StateTable.RUNS,
-tables.write(Table.RUNS, isOfVersion1 ? 0 : 1, _ -> 0, (_, _) -> Version1Run.MOVED));
-var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.Extent.EMPTY), 0);
+        var written = Map.of(
+                StateTable.ACCOUNTS,
+                tables.write(
+                        Table.ACCOUNTS,
+                        accounts.size(),
+                        _ -> 0,
+                        (number, pages) -> account(number, pages, secret, isOfVersion1)),
+                StateTable.SPACES,
+                tables.write(
+                        Table.SPACES,
+                        spaces.size(),
+                        roles::countOfSpace,
+                        (number, pages) -> isOfVersion1 ? spaces.get(number) : space(number, pages, secret)),
+                StateTable.POSTS,
+                posts.finish(),
+                StateTable.GOVERNANCE,
+                tables.write(Table.GOVERNANCE, 1, _ -> 0, (_, _) -> governance),
+                StateTable.COOPS,
+                tables.write(
+                        Table.COOPS,
+                        founded.size(),
+                        coops::accountCount,
+                        (id, pages) ->
+                                isOfVersion1 ? founded.get(id) : founded.get(id).withTree(treeOfCoop(id, pages))),
+                StateTable.RUNS,
+                tables.write(Table.RUNS, isOfVersion1 ? 0 : 1, _ -> 0, (_, _) -> Version1Run.MOVED));
+        var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.Extent.EMPTY), 0);
         var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root(), unit);
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;
@@ -208,37 +215,37 @@ var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.
     }
 
     /** Version 1 had neither salts nor trees. */
-private Account account(int number, FoundingTables.Pages pages, Hash secret, boolean isOfVersion1) {
-Account account = Decoder.whole(accounts.get(number), Account::decode);
-OwnerTree tree = FoundingTables.Pages.newTree();
-List<RoleChange> changes = roles.ofMember(number);
-Roles inRecord = Roles.NONE;
-for (RoleChange change : changes) {
-inRecord = change.writeInAccount(inRecord, _ -> tree);
-}
-boolean isSalted = !isOfVersion1 && !account.salt().equals(Salt.NONE);
-return account.withRoles(inRecord)
-.withUsage(account.usage().plus(Quota.MEMORY, FoundingRoles.priceOf(changes)))
-.withTree(isOfVersion1 ? Optional.empty() : pages.seal(Owner.Kind.ACCOUNT, number, tree))
-.withSalt(isSalted ? account.salt().stirredWith(secret, number) : Salt.NONE);
-}
+    private Account account(int number, FoundingTables.Pages pages, Hash secret, boolean isOfVersion1) {
+        Account account = Decoder.whole(accounts.get(number), Account::decode);
+        OwnerTree tree = FoundingTables.Pages.newTree();
+        List<RoleChange> changes = roles.ofMember(number);
+        Roles inRecord = Roles.NONE;
+        for (RoleChange change : changes) {
+            inRecord = change.writeInAccount(inRecord, _ -> tree);
+        }
+        boolean isSalted = !isOfVersion1 && !account.salt().equals(Salt.NONE);
+        return account.withRoles(inRecord)
+                .withUsage(account.usage().plus(Quota.MEMORY, FoundingRoles.priceOf(changes)))
+                .withTree(isOfVersion1 ? Optional.empty() : pages.seal(Owner.Kind.ACCOUNT, number, tree))
+                .withSalt(isSalted ? account.salt().stirredWith(secret, number) : Salt.NONE);
+    }
 
-private Space space(int number, FoundingTables.Pages pages, Hash secret) {
-OwnerTree tree = FoundingTables.Pages.newTree();
-if (!spaces.get(number).open() && roles.countOfSpace(number) > 0) {
-SpaceSalt.stir(tree, number, secret);
-}
-roles.forEachOfSpace(number, change -> change.writeInSpace(_ -> tree));
-return spaces.get(number).withTree(pages.seal(Owner.Kind.SPACE, number, tree));
-}
+    private Space space(int number, FoundingTables.Pages pages, Hash secret) {
+        OwnerTree tree = FoundingTables.Pages.newTree();
+        if (!spaces.get(number).open() && roles.countOfSpace(number) > 0) {
+            SpaceSalt.stir(tree, number, secret);
+        }
+        roles.forEachOfSpace(number, change -> change.writeInSpace(_ -> tree));
+        return spaces.get(number).withTree(pages.seal(Owner.Kind.SPACE, number, tree));
+    }
 
-private Optional<TreeRoot> treeOfCoop(int id, FoundingTables.Pages pages) {
-OwnerTree tree = FoundingTables.Pages.newTree();
-coops.takeAccountsOf(id).forEach(account -> tree.entries(Sorts.ACCOUNTS).put((long) account, true));
-return pages.seal(Owner.Kind.COOP, id, tree);
-}
+    private Optional<TreeRoot> treeOfCoop(int id, FoundingTables.Pages pages) {
+        OwnerTree tree = FoundingTables.Pages.newTree();
+        coops.takeAccountsOf(id).forEach(account -> tree.entries(Sorts.ACCOUNTS).put((long) account, true));
+        return pages.seal(Owner.Kind.COOP, id, tree);
+    }
 
-private void checkExist(long account, long space) {
+    private void checkExist(long account, long space) {
         check(account >= 0 && account < accounts.size(), "there is no such account");
         check(space >= 0 && space < spaces.size(), "there is no such space");
     }

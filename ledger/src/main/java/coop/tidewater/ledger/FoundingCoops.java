@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.stream.IntStream;
 import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
@@ -9,14 +8,15 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Coop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts each co-op's founding members and what they hold, and divides the budgets in proportion. */
 final class FoundingCoops {
     private static final class Tally {
         final IntStream.Builder numbers = IntStream.builder();
-int accounts;
-int declaredMembers;
+        int accounts;
+        int declaredMembers;
         long memoryBytes;
 
         @Nullable
@@ -30,20 +30,20 @@ int declaredMembers;
     private final List<Tally> tallies = new ArrayList<>();
 
     void addAccount(int coop, int number) {
-tallyOf(coop).numbers.add(number);
+        tallyOf(coop).numbers.add(number);
         tallyOf(coop).accounts++;
         hold(coop, Prices.ACCOUNT_BYTES);
     }
 
     int accountCount(int coop) {
-return tallies.get(coop).accounts;
-}
+        return tallies.get(coop).accounts;
+    }
 
-IntStream takeAccountsOf(int coop) {
-return tallies.get(coop).numbers.build();
-}
+    IntStream takeAccountsOf(int coop) {
+        return tallies.get(coop).numbers.build();
+    }
 
-void hold(int coop, long bytes) {
+    void hold(int coop, long bytes) {
         tallyOf(coop).memoryBytes += bytes;
     }
 

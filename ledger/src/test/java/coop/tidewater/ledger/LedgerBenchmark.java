@@ -72,7 +72,8 @@ final class LedgerBenchmark {
             Cadence.STANDARD.blocksPerSync(),
             Cadence.STANDARD.blocksPerCheckpoint(),
             Integer.getInteger("actionsPerCheckpoint", Cadence.STANDARD.actionsPerCheckpoint()),
-            Cadence.STANDARD.bytesPerCheckpoint(), Cadence.STANDARD.minBlockMillis());
+            Cadence.STANDARD.bytesPerCheckpoint(),
+            Cadence.STANDARD.minBlockMillis());
 
     private static final Signature SIGNATURE = Signature.of(new byte[Signature.BYTES]);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

@@ -9,6 +9,7 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.log.FolderDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -102,6 +104,60 @@ class VolatileDiskTest {
 
         try (RocksStore store = RocksStore.open(data.resolve("ledger"))) {
             assertThat(store.get(Table.CHECKPOINT, 1)).hasValue(WORD);
+        }
+    }
+
+    /** Short and long bodies in turn, of which the long go straight into files. The last two are not synced. */
+    static final class BusyLedger {
+        static final int BLOCKS = 16;
+
+        static byte[] body(int height) {
+            var body = new byte[height % 7 == 2 ? 5 << 20 : 100];
+            new SplittableRandom(height).nextBytes(body);
+            return body;
+        }
+
+        static void write(RocksStore store, int height, byte[] body) {
+            store.write(List.of(Run.of(Table.BLOCK_HEADERS, height, WORD), Run.of(Table.BLOCK_BODIES, height, body)));
+        }
+
+        public static void main(String[] arguments) {
+            RocksStore store = RocksStore.open(Path.of(arguments[0], "ledger"));
+            var _ = store.view();
+            for (int height = 1; height <= BLOCKS; height++) {
+                write(store, height, body(height));
+                if (height == BLOCKS - 2) {
+                    store.sync();
+                }
+            }
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void soDoLongBlocksAndWhatIsLeftOfAnUnsyncedOneCanBeReplaced(@TempDir Path folder) throws Exception {
+        Path data = Files.createDirectory(folder.resolve("data"));
+
+        losePowerAfter(BusyLedger.class, data);
+
+        RocksStore.requireSound(data.resolve("ledger"));
+        try (RocksStore store = RocksStore.open(data.resolve("ledger"))) {
+            for (int height = 1; height <= BusyLedger.BLOCKS - 2; height++) {
+                assertThat(store.get(Table.BLOCK_HEADERS, height)).hasValue(WORD);
+                assertThat(store.get(Table.BLOCK_BODIES, height).map(ByteBuffer::wrap))
+                        .hasValue(ByteBuffer.wrap(BusyLedger.body(height)));
+            }
+            assertThat(store.get(Table.BLOCK_HEADERS, BusyLedger.BLOCKS)).isEmpty();
+            assertThat(store.get(Table.BLOCK_BODIES, BusyLedger.BLOCKS).isPresent())
+                    .as("whether it went into a file")
+                    .isTrue();
+            BusyLedger.write(store, BusyLedger.BLOCKS, WORD);
+            BusyLedger.write(store, BusyLedger.BLOCKS + 1, BusyLedger.body(2));
+        }
+        try (RocksStore store = RocksStore.open(data.resolve("ledger"))) {
+            assertThat(store.get(Table.BLOCK_BODIES, BusyLedger.BLOCKS).map(ByteBuffer::wrap))
+                    .hasValue(ByteBuffer.wrap(WORD));
         }
     }
 

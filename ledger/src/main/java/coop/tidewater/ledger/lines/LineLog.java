@@ -1,14 +1,13 @@
 package coop.tidewater.ledger.lines;
 
-import java.util.List;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.statement.LineChain;
-import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -68,49 +67,52 @@ public final class LineLog implements SortedGroups {
 
     private SortedGroups sheetsOf(long account) {
         var sheets = new SheetWriter();
-new SortedLines(sorted(account, Math.min(account, Integer.MAX_VALUE) + 1), this::entry).forEachRemaining(sheets);
-return sheets.finish().open();
-}
+        new SortedLines(sorted(account, Math.min(account, Integer.MAX_VALUE) + 1), this::entry)
+                .forEachRemaining(sheets);
+        return sheets.finish().open();
+    }
 
-@Override
-public Iterator<LineGroup> groups() {
-return new SortedLines(sorted(0, Integer.MAX_VALUE), this::entry);
-}
+    @Override
+    public Iterator<LineGroup> groups() {
+        return new SortedLines(sorted(0, Integer.MAX_VALUE), this::entry);
+    }
 
-/** The groups of consecutive blocks, in which an account's lines are joined. */
-static Iterator<LineGroup> groupsOf(List<LineLog> blocks) {
-var all = new long[blocks.stream().mapToInt(block -> block.count).sum()];
-var blockOf = new int[all.length];
-var firstPlaces = new int[blocks.size() + 1];
-for (int block = 0; block < blocks.size(); block++) {
-firstPlaces[block + 1] = blocks.get(block).copyLinesTo(all, firstPlaces[block]);
-Arrays.fill(blockOf, firstPlaces[block], firstPlaces[block + 1], block);
-}
-return new SortedLines(SortedLines.byAccount(all), place -> blocks.get(blockOf[place]).entry(place - firstPlaces[blockOf[place]]));
-}
+    /** The groups of consecutive blocks, in which an account's lines are joined. */
+    static Iterator<LineGroup> groupsOf(List<LineLog> blocks) {
+        var all = new long[blocks.stream().mapToInt(block -> block.count).sum()];
+        var blockOf = new int[all.length];
+        var firstPlaces = new int[blocks.size() + 1];
+        for (int block = 0; block < blocks.size(); block++) {
+            firstPlaces[block + 1] = blocks.get(block).copyLinesTo(all, firstPlaces[block]);
+            Arrays.fill(blockOf, firstPlaces[block], firstPlaces[block + 1], block);
+        }
+        return new SortedLines(
+                SortedLines.byAccount(all),
+                place -> blocks.get(blockOf[place]).entry(place - firstPlaces[blockOf[place]]));
+    }
 
-private synchronized int copyLinesTo(long[] all, int firstPlace) {
-for (int line = 0; line < count; line++) {
-all[firstPlace + line] = lines[line] + firstPlace;
-}
-return firstPlace + count;
-}
+    private synchronized int copyLinesTo(long[] all, int firstPlace) {
+        for (int line = 0; line < count; line++) {
+            all[firstPlace + line] = lines[line] + firstPlace;
+        }
+        return firstPlace + count;
+    }
 
-private synchronized long[] sorted(long firstAccount, long endAccount) {
-if (!isSorted) {
-Arrays.sort(lines, 0, count);
-isSorted = true;
-}
-return Arrays.copyOfRange(lines, countBelow(firstAccount), countBelow(endAccount));
-}
+    private synchronized long[] sorted(long firstAccount, long endAccount) {
+        if (!isSorted) {
+            Arrays.sort(lines, 0, count);
+            isSorted = true;
+        }
+        return Arrays.copyOfRange(lines, countBelow(firstAccount), countBelow(endAccount));
+    }
 
-private int countBelow(long account) {
-int found = Arrays.binarySearch(lines, 0, count, Math.clamp(account, 0L, Integer.MAX_VALUE) << Integer.SIZE);
-return found < 0 ? -found - 1 : found;
-}
+    private int countBelow(long account) {
+        int found = Arrays.binarySearch(lines, 0, count, Math.clamp(account, 0L, Integer.MAX_VALUE) << Integer.SIZE);
+        return found < 0 ? -found - 1 : found;
+    }
 
-private Decoder entry(int place) {
-int end = place + 1 < count ? starts[place + 1] : entries.size();
-return new Decoder(entries.buffer(), starts[place], end - starts[place]);
-}
+    private Decoder entry(int place) {
+        int end = place + 1 < count ? starts[place + 1] : entries.size();
+        return new Decoder(entries.buffer(), starts[place], end - starts[place]);
+    }
 }

@@ -25,10 +25,7 @@ public final class LineStretch {
 
     /** @param chainsBefore by account. They are proved */
     public record Written(
-            long afterPosition,
-            BlockHeader lastBlock,
-            List<LineLog> lines,
-            SortedMap<Long, LineChain> chainsBefore) {}
+            long afterPosition, BlockHeader lastBlock, List<LineLog> lines, SortedMap<Long, LineChain> chainsBefore) {}
 
     private final List<Part> parts;
 

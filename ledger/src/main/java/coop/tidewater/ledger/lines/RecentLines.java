@@ -154,7 +154,8 @@ public final class RecentLines implements LineSource {
         return Optional.ofNullable(unsaved.ceilingEntry(position))
                 .map(Map.Entry::getValue)
                 .filter(recent -> recent.block.firstPosition() <= position)
-                .<SortedGroups>map(Unsaved::lines).or(() -> Optional.ofNullable(saved.ceilingEntry(position))
+                .<SortedGroups>map(Unsaved::lines)
+                .or(() -> Optional.ofNullable(saved.ceilingEntry(position))
                         .map(Map.Entry::getValue)
                         .filter(volume -> volume.after < position)
                         .flatMap(volume -> read(volume.height * KEYS_PER_VOLUME)));

@@ -12,26 +12,32 @@ import org.rocksdb.SstFileWriter;
 
 /** Writes and syncs one of RocksDB's sorted files. */
 final class SortedFile {
-private SortedFile() {}
+    private SortedFile() {}
 
-static void write(List<Run> ascending, Path file) {
-try (var environment = new EnvOptions().setBytesPerSync(RocksStore.BYTES_PER_WRITEBACK);
-var options = new Options().setCompressionType(CompressionType.NO_COMPRESSION).setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(RocksStore.BLOCK_BYTES));
-var writer = new SstFileWriter(environment, options)) {
-writer.open(file.toString());
-var key = ByteBuffer.allocateDirect(Long.BYTES);
-var value = ByteBuffer.allocateDirect(0);
-for (Run run : ascending) {
-for (int i = 0; i < run.size(); i++) {
-if (value.capacity() < run.length(i)) {
-value = ByteBuffer.allocateDirect(run.length(i) + run.length(i) / 2);
-}
-writer.put(key.clear().putLong(run.key(i)).flip(), value.clear().put(run.values(), run.start(i), run.length(i)).flip());
-}
-}
-writer.finish();
-} catch (RocksDBException e) {
-throw new StoreException("cannot write " + file, e);
-}
-}
+    static void write(List<Run> ascending, Path file) {
+        try (var environment = new EnvOptions().setBytesPerSync(RocksStore.BYTES_PER_WRITEBACK);
+                var options = new Options()
+                        .setCompressionType(CompressionType.NO_COMPRESSION)
+                        .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(RocksStore.BLOCK_BYTES));
+                var writer = new SstFileWriter(environment, options)) {
+            writer.open(file.toString());
+            var key = ByteBuffer.allocateDirect(Long.BYTES);
+            var value = ByteBuffer.allocateDirect(0);
+            for (Run run : ascending) {
+                for (int i = 0; i < run.size(); i++) {
+                    if (value.capacity() < run.length(i)) {
+                        value = ByteBuffer.allocateDirect(run.length(i) + run.length(i) / 2);
+                    }
+                    writer.put(
+                            key.clear().putLong(run.key(i)).flip(),
+                            value.clear()
+                                    .put(run.values(), run.start(i), run.length(i))
+                                    .flip());
+                }
+            }
+            writer.finish();
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot write " + file, e);
+        }
+    }
 }

@@ -17,9 +17,9 @@ public interface Store extends AutoCloseable {
     void scan(Table table, Consumer<Run> visitor);
 
     /**
- * Writes all of the runs or none. Power loss may undo the writes since the last sync, but only from the newest back. What they put into a
- * {@linkplain Table#BULK bulk table} may remain.
- */
+     * Writes all of the runs or none. Power loss may undo the writes since the last sync, but only from the newest back. What they put into a
+     * {@linkplain Table#BULK bulk table} may remain.
+     */
     void write(List<Run> runs);
 
     void sync();

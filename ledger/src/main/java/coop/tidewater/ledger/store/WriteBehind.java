@@ -1,8 +1,8 @@
 package coop.tidewater.ledger.store;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,15 +22,15 @@ public final class WriteBehind {
     private static final long MAX_WAITING_BYTES = 256 << 20;
 
     private static final long MIN_GATHERED_BATCH_BYTES = 128 << 10;
-private static final long MAX_GATHERED_BYTES = 24 << 20;
+    private static final long MAX_GATHERED_BYTES = 24 << 20;
 
-private final Store store;
+    private final Store store;
     private final Executor executor;
     private final Deque<Batch> newestFirst = new ConcurrentLinkedDeque<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final List<Batch> gathered = new ArrayList<>();
-private long gatheredBytes;
-private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
+    private long gatheredBytes;
+    private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
     private volatile @Nullable Throwable failure;
 
     public WriteBehind(Store store, Executor executor) {
@@ -57,40 +57,41 @@ private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
     /** Never waits for the executor. The batch must not change from here on. */
     public void submit(Batch batch) {
         gather(batch);
-writeGathered();
-}
+        writeGathered();
+    }
 
-/** The same for a block. Long ones wait for those that follow, or for any other step, since they are cheaper to write together. */
-public void submitBlock(Batch batch) {
-gather(batch);
-if (batch.sizeBytes() < MIN_GATHERED_BATCH_BYTES || gatheredBytes >= MAX_GATHERED_BYTES) {
-writeGathered();
-}
-}
+    /** The same for a block. Long ones wait for those that follow, or for any other step, since they are cheaper to write together. */
+    public void submitBlock(Batch batch) {
+        gather(batch);
+        if (batch.sizeBytes() < MIN_GATHERED_BATCH_BYTES || gatheredBytes >= MAX_GATHERED_BYTES) {
+            writeGathered();
+        }
+    }
 
-private void gather(Batch batch) {
-newestFirst.addFirst(batch);
-waitingBytes.addAndGet(batch.sizeBytes());
-gathered.add(batch);
-gatheredBytes += batch.sizeBytes();
-}
+    private void gather(Batch batch) {
+        newestFirst.addFirst(batch);
+        waitingBytes.addAndGet(batch.sizeBytes());
+        gathered.add(batch);
+        gatheredBytes += batch.sizeBytes();
+    }
 
-private void writeGathered() {
-if (gathered.isEmpty()) {
-return;
-}
-List<Batch> batches = List.copyOf(gathered);
-long bytes = gatheredBytes;
-gathered.clear();
-gatheredBytes = 0;
-enqueue(() -> {
-store.write(batches.stream().flatMap(batch -> batch.merged().stream()).toList());
-batches.forEach(_ -> newestFirst.removeLast());
-waitingBytes.addAndGet(-bytes);
-});
-}
+    private void writeGathered() {
+        if (gathered.isEmpty()) {
+            return;
+        }
+        List<Batch> batches = List.copyOf(gathered);
+        long bytes = gatheredBytes;
+        gathered.clear();
+        gatheredBytes = 0;
+        enqueue(() -> {
+            store.write(
+                    batches.stream().flatMap(batch -> batch.merged().stream()).toList());
+            batches.forEach(_ -> newestFirst.removeLast());
+            waitingBytes.addAndGet(-bytes);
+        });
+    }
 
-/** Calls back once all that is submitted so far would survive power loss. */
+    /** Calls back once all that is submitted so far would survive power loss. */
     public void sync(Runnable whenDurable) {
         enqueue(() -> {
             store.sync();
@@ -112,6 +113,7 @@ waitingBytes.addAndGet(-bytes);
 
     /** Waits for all that is submitted, and throws if the disk has failed. */
     public void drain() {
+        writeGathered();
         lastStep.join();
         Throwable failed = failure;
         if (failed != null) {
@@ -120,7 +122,7 @@ waitingBytes.addAndGet(-bytes);
     }
 
     private void enqueue(Runnable step) {
-writeGathered();
+        writeGathered();
         Runnable unlessFailed = () -> {
             if (failure == null) {
                 step.run();

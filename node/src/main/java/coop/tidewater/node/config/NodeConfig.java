@@ -118,7 +118,7 @@ public record NodeConfig(
                 snapshotBlocks,
                 standard.actionsPerCheckpoint(),
                 standard.bytesPerCheckpoint(),
-snapshotBlocks < standard.blocksPerCheckpoint() ? 0 : standard.minBlockMillis());
+                snapshotBlocks < standard.blocksPerCheckpoint() ? 0 : standard.minBlockMillis());
     }
 
     public ReplayLimit replayLimit() {
