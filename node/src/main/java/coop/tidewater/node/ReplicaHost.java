@@ -84,7 +84,7 @@ record ReplicaHost(
             for (IncomingAction action : actions) {
                 Submission verdict = replica.submit(action);
                 if (verdict == Submission.TAKEN) {
-                    loop.stages().taken(action.item());
+                    loop.stages().taken(action);
                 } else {
                     refused.accept(action, verdict);
                 }

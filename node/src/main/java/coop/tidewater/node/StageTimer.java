@@ -5,6 +5,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.IncomingAction;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -90,9 +91,10 @@ public final class StageTimer {
         this.clock = clock;
     }
 
-    public void taken(Item action) {
-        if (actionsTaken++ % ACTIONS_PER_SAMPLE == 0) {
-            samples.put(action.tag(), new Sample(clock.nowMillis()));
+    /** A repeat is left out: it may be taken at any stage, and those before would seem to have taken no time. */
+    public void taken(IncomingAction action) {
+        if (!action.isRepeat() && actionsTaken++ % ACTIONS_PER_SAMPLE == 0) {
+            samples.put(action.item().tag(), new Sample(clock.nowMillis()));
         }
     }
 
@@ -145,7 +147,7 @@ public final class StageTimer {
         }
     }
 
-    /** A retry may be taken at any stage, and then those before it count as nothing. */
+    /** A copy that does not call itself a repeat may come at any stage too. */
     private Map<Stage, Long> split(Sample sample, Round round) {
         long[] endMillis = {
             Math.min(sample.createdMillis, round.decidedMillis),

@@ -286,7 +286,7 @@ final class SimulatedApi {
         }
         replicaThread.charge(Costs.SUBMISSION);
         if (StandInSigner.verifies(waiter.action) && replica.submit(incoming) == Submission.TAKEN) {
-            stages.taken(incoming.item());
+            stages.taken(incoming);
             waiting.put(waiter.action.id(), new Taken(waiter));
             acknowledgeIfServing(waiter);
         } else {
