@@ -1,5 +1,7 @@
 package coop.tidewater.lab.played;
 
+import coop.tidewater.replica.Tuning;
+import coop.tidewater.replica.certify.ShareDelivery;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
@@ -67,7 +69,12 @@ final class PlayedChain {
         List<BlsShare> shares = nodes.parallelStream()
                 .map(node -> {
                     BlsShare share = node.keys.blockKey().signShare(hash);
-                    node.send(new Message.Share(header.height(), certifiedHeight, share));
+                    var message = new Message.Share(header.height(), certifiedHeight, share);
+                    if (ShareDelivery.collects(PlayedNodes.REAL_NODE, header.height(), roster.size())) {
+                        node.send(message);
+                    } else {
+                        node.sendWithTheNext(message);
+                    }
                     return share;
                 })
                 .toList();
@@ -76,6 +83,11 @@ final class PlayedChain {
         var certificate = new Certificate(
                 signers,
                 Bls.aggregateShares(shares.subList(0, roster.supermajority())).orElseThrow());
-        applier.after(journeyMillis, () -> certified.accept(ledger.certify(new CertifiedHeader(header, certificate))));
+        var block = new CertifiedHeader(header, certificate);
+        nodes.stream()
+                .filter(node -> node.id % Tuning.PEERS_PER_COLLECTORS_NEIGHBOUR == 0)
+                .filter(node -> ShareDelivery.collects(node.id, header.height(), roster.size()))
+                .forEach(node -> node.send(new Message.Certified(block)));
+        applier.after(journeyMillis, () -> certified.accept(ledger.certify(block)));
     }
 }

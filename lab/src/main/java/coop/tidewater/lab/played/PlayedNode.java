@@ -38,6 +38,11 @@ final class PlayedNode {
         link.flush();
     }
 
+    /** Any thread may call this. It goes out in the next write. */
+    void sendWithTheNext(Message message) {
+        link.send(TO_THE_REAL_NODE, message);
+    }
+
     void carry(Item item) {
         forwarded.add(item);
     }

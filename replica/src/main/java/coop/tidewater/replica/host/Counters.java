@@ -54,6 +54,7 @@ public final class Counters {
         HISTORY_BYTES_FETCHED,
         BLOCKS_REJECTED,
         CERTIFICATES_FETCHED,
+        CERTIFICATES_FORGED,
         SNAPSHOTS_BEGUN,
         SNAPSHOTS_REPLACED,
         SNAPSHOTS_RESTORED,

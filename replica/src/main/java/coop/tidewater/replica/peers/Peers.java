@@ -291,7 +291,12 @@ public final class Peers {
     }
 
     public long medianRoundTripMillis() {
-        return roundTripsMillis.length == 0 ? 0 : roundTripsMillis[roundTripsMillis.length / 2];
+        return roundTripOfNearestMillis(2);
+    }
+
+    /** One seated peer in that many is no farther than this. */
+    public long roundTripOfNearestMillis(int oneIn) {
+        return roundTripsMillis.length == 0 ? 0 : roundTripsMillis[roundTripsMillis.length / oneIn];
     }
 
     /** One of the nearest peers, if any of those is fit. They are several, since some may be dead or lying. */

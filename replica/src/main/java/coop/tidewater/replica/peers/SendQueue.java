@@ -60,6 +60,7 @@ public final class SendQueue {
     private List<Message> pushed = List.of();
 
     private int[] unpushed = {};
+    private long pushes;
 
     /** When the link will have sent the pushes that it has been given. */
     private double pushedUntilMillis;
@@ -90,10 +91,16 @@ public final class SendQueue {
      */
     public void push(int[] prompt, int[] later, List<Message> messages) {
         pushTo(unpushed.length);
+        pushes++;
         pushed = messages;
         unpushed = prompt;
         pushTo(prompt.length);
         unpushed = later;
+    }
+
+    /** How many of its own events this node has sent. */
+    public long pushes() {
+        return pushes;
     }
 
     private void pushTo(int peerCount) {
