@@ -41,7 +41,7 @@ final class NodeWatch implements AutoCloseable {
                 node,
                 new NodeMeter(
                         http,
-                        URI.create((plan.workload().hasDevices() ? "https://" : "http://") + api + "/metrics"),
+                        URI.create((plan.workload().hasDevices() ? "https://" : "http://") + api + NodeMeter.PATH),
                         clock,
                         faultEnds,
                         this::isPeak));

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.http;
 
+import java.util.Arrays;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.api.PageBundle;
@@ -44,7 +45,7 @@ public final class Pages {
                 case "/worker.js" -> Http.whole(200, "text/javascript", PageBundle.Part.WORKER.contents());
                 case "/manifest.json" -> Http.whole(200, Http.JSON, PageBundle.Part.MANIFEST.contents());
                 case "/openapi.json" -> resource("openapi.json", Http.JSON);
-                case "/metrics" -> metrics();
+                case "/metrics" -> metrics(target.text("only").split(",", -1));
                 case "/health" -> okUnless(host.status(), NodeStatus.Phase.HALTED::equals);
                 case "/ready" -> okUnless(host.status(), phase -> phase != NodeStatus.Phase.SERVING);
                 case "/v1/genesis" -> Http.json(Json.of(ledger.genesis()));
@@ -97,9 +98,10 @@ public final class Pages {
         return Http.json(Json.object().set("epochs", Json.array(changes, Json::of)));
     }
 
-    private FullHttpResponse metrics() throws IOException {
+    private FullHttpResponse metrics(String[] prefixes) throws IOException {
+        Predicate<String> isWanted = name -> Arrays.stream(prefixes).anyMatch(name::startsWith);
         var text = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(text, registry.scrape());
+        PrometheusTextFormatWriter.create().write(text, registry.scrape(isWanted));
         return Http.whole(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
     }
 
