@@ -21,8 +21,9 @@ import java.util.regex.Pattern;
 /** Reads one node's /metrics every second, and more often while it comes back from a fault. Its totals run on through restarts. */
 final class NodeMeter {
     /** Among 300, all of a node's metrics are a third of a megabyte. */
-    static final String PATH = "/metrics?only=process_,jvm_gc_,commons_peer_sent,commons_peer_received,commons_api_sent,"
-            + "commons_halted,commons_serving,commons_replica,commons_disk_used,commons_thread_cpu,commons_wait_stage";
+    static final String PATH =
+            "/metrics?only=process_,jvm_gc_,commons_peer_sent,commons_peer_received,commons_api_sent,"
+                    + "commons_halted,commons_serving,commons_replica,commons_disk_used,commons_thread_cpu,commons_wait_stage";
 
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration COMEBACK_PERIOD = Duration.ofMillis(200);

@@ -1,7 +1,5 @@
 package coop.tidewater.lab.played;
 
-import coop.tidewater.replica.Tuning;
-import coop.tidewater.replica.certify.ShareDelivery;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
@@ -14,6 +12,8 @@ import coop.tidewater.protocol.crypto.BlsShare;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.Tuning;
+import coop.tidewater.replica.certify.ShareDelivery;
 import coop.tidewater.replica.wire.Message;
 import java.util.BitSet;
 import java.util.List;

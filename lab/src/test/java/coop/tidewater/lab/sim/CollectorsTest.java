@@ -25,7 +25,8 @@ class CollectorsTest {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
                 if (message instanceof Message.Certified(CertifiedHeader block)) {
-                    fromCollectors.add(ShareDelivery.collects(peer, block.header().height(), NODES));
+                    fromCollectors.add(
+                            ShareDelivery.collects(peer, block.header().height(), NODES));
                 } else {
                     replica.pass(peer, message);
                 }

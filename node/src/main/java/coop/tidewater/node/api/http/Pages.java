@@ -1,6 +1,5 @@
 package coop.tidewater.node.api.http;
 
-import java.util.Arrays;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.api.PageBundle;
@@ -21,6 +20,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
