@@ -98,6 +98,7 @@ export function isInEffect(motion: Motion, access: Access): boolean {
     case "grant":
       return mandateCalled(access, nameOf(motion.mandate)) !== undefined && !isOpen(motion, access);
     case "pay":
+    case "claim":
     case "lapse":
       return false;
     case "cancel":

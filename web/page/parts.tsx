@@ -117,6 +117,53 @@ export function Card(props: { title: ComponentChildren; children: ComponentChild
   );
 }
 
+const ROWS_AT_A_TIME = 25;
+
+/** A list that may have thousands of rows. */
+export function LongList<T>({
+  label,
+  items,
+  children,
+}: {
+  label: string;
+  items: readonly T[];
+  children: (item: T) => ComponentChildren;
+}) {
+  const shown = useSignal(ROWS_AT_A_TIME);
+  const hidden = items.length - shown.value;
+  return (
+    <>
+      <ul class="lines wrapping" aria-label={label}>
+        {items.slice(0, shown.value).map(children)}
+      </ul>
+      {hidden > 0 && (
+        <Form
+          button={`Show more of the other ${hidden}`}
+          quiet
+          onSubmit={() => {
+            shown.value *= 4;
+          }}
+        />
+      )}
+    </>
+  );
+}
+
+/** Its children exist, and so read from the network, only while it is open. */
+export function Folded({ summary, children }: { summary: string; children: ComponentChildren }) {
+  const isOpen = useSignal(false);
+  return (
+    <details
+      onToggle={({ currentTarget }) => {
+        isOpen.value = currentTarget.open;
+      }}
+    >
+      <summary>{summary}</summary>
+      {isOpen.value && children}
+    </details>
+  );
+}
+
 /** Why something that is not in the outbox takes so long. */
 export function Delay({ setback }: { setback: Signal<Setback | undefined> }) {
   return (

@@ -59,8 +59,7 @@ export function rentWords({ mandate, month, isDue, isPaid }: Rent): string {
   if (!isDue)
     return isPaid ? `Paid for ${monthWords(month)}.` : `Nothing is due before ${monthWords(mandate.nextMonth)}.`;
   const missed = [...new Set([mandate.nextMonth, month - 1n])].map(monthWords).join(" to ");
-  const arrears =
-    mandate.nextMonth < month ? ` It was not collected for ${missed}, which can only be paid by hand.` : "";
+  const arrears = mandate.nextMonth < month ? ` Nor is it for ${missed}.` : "";
   return `Not paid for ${monthWords(month)}.${arrears}`;
 }
 

@@ -2,6 +2,7 @@
 
 import { Motion } from "./access.ts";
 import { MAX_SEATS, Seat } from "./blocks.ts";
+import { ClaimChange } from "./claims.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
 import { Budget, Quota } from "./quotas.ts";
@@ -185,6 +186,7 @@ const WireOperation = union({
   collectMonth: [36, { ...collection, month: varint }],
   payRequest: [35, { recipient: varint, amount, reference: Reference, made: varint }],
   payFrom: [60, { treasury: varint, recipient: varint, amount, reference: Reference, made: varint }],
+  changeClaim: [100, { account: varint, change: ClaimChange }],
   expel: [34, { space: varint, member: varint, bans: flag }],
 });
 type WireOperation = Decoded<typeof WireOperation>;
@@ -332,14 +334,18 @@ const MEMBERS_VERDICTS = [
   "mandate held",
   "request too old",
 ] as const;
+const CLAIM_VERDICTS = ["no such claim", "claim exists", "beyond claim", "too many claims"] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =
-  (typeof FIRST_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number] | "approved" | "over ceiling";
+  | (typeof FIRST_VERDICTS | typeof CLAIM_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number]
+  | "approved"
+  | "over ceiling";
 
 /** Each family of verdicts has a range of codes to itself. */
 export const VERDICTS: Verdict[] = [...FIRST_VERDICTS];
 for (const [index, verdict] of MEMBERS_VERDICTS.entries()) VERDICTS[50 + index] = verdict;
 VERDICTS[70] = "approved";
+for (const [index, verdict] of CLAIM_VERDICTS.entries()) VERDICTS[100 + index] = verdict;
 VERDICTS[120] = "over ceiling";
 for (const [index, verdict] of PRIVACY_VERDICTS.entries()) VERDICTS[80 + index] = verdict;
 

@@ -40,10 +40,12 @@ export {
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
 export { dayOf, periodOf, startOfMonth } from "./calendar.ts";
+export { type Claim, type ClaimChange, changeClaim, claimCode, claimCodeIn, claimKey, slotOf } from "./claims.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Opened } from "./closed/closed-space.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
+export { collectionOfDue, type Due, Dues, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";
 export { invitationsAsCsv, statementAsCsv, statementAsOfx } from "./export.ts";
 export { pause, type Trying } from "./failover.ts";
 export { type Following, feed } from "./feed.ts";
@@ -75,6 +77,7 @@ export { paymentOfOldRequest } from "./old-requests.ts";
 export {
   AlreadyPaid,
   AlreadyWaiting,
+  type Collected,
   type Delivery,
   type Errand,
   NotSent,
@@ -133,5 +136,6 @@ export type { Range, Sort } from "./tree.ts";
 export { type DecimalMark, Unit } from "./unit.ts";
 export { type Check, Unproved } from "./unproved.ts";
 export { type Learnt, Verifier } from "./verifier.ts";
+export type { Collection } from "./volley.ts";
 export { asMoved, hasPaidMonth } from "./voter.ts";
 export { concat, decode, equal, fromHex, Malformed, toHex } from "./wire.ts";

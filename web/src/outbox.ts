@@ -5,9 +5,10 @@ import type { Member } from "./member.ts";
 import { paymentOfOldRequest } from "./old-requests.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import type { Entry, Receipt } from "./receipts.ts";
-import { RentWatch } from "./rent-by-hand.ts";
+import { type LooksPaid, RentWatch } from "./rent-by-hand.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import { fateOf } from "./statement.ts";
+import { type Collection, sendVolley } from "./volley.ts";
 import { decode, equal, fromHex, toHex } from "./wire.ts";
 
 /** Where one account's outbox is kept. Several tabs or processes may share it. A change is on the disk when it returns. */
@@ -68,6 +69,12 @@ export interface Sending {
   readonly besideRent?: boolean;
 }
 
+export interface Collected {
+  readonly rent: Collection;
+  /** One that `looks paid` by hand was not sent. */
+  readonly fate: Delivery | { readonly kind: "looks paid"; readonly doubt: LooksPaid };
+}
+
 const idOf = (action: Action) => toHex(actionId(action));
 const isDone = ({ fate }: Errand) =>
   fate.kind === "receipted" && fate.entry.receipt.inclusion.outcome.verdict === "done";
@@ -120,6 +127,11 @@ export class Outbox {
     return this.#receipts.lastPaid(operation);
   }
 
+  /** Those of the collections that may have been paid by hand, and that only `besideRent` sends. */
+  doubtsOf(all: readonly Collection[]): Promise<Map<Collection, LooksPaid>> {
+    return this.#rents.doubtsOf(all);
+  }
+
   /** Sends, and waits for the action's fate. */
   async act(operation: Operation, after?: Paid, sending: Sending = {}): Promise<Errand> {
     return (await this.send(operation, after, sending)).settled;
@@ -150,6 +162,34 @@ export class Outbox {
     // A refusal stays until it is dismissed. It may have come only now.
     for (const { id } of this.errands.filter(isDone)) this.#forget(id);
     return { settled: this.#deliver(action) };
+  }
+
+  /**
+   * Makes any number of monthly payments, hundreds at a time, and gives what became of each. The ledger makes each once, so the store
+   * keeps none of them, and after any failure it is safe to read what is due and call this again.
+   */
+  async collect(
+    all: readonly Collection[],
+    { besideRent }: Sending = {},
+    onEach?: (one: Collected) => void,
+  ): Promise<Collected[]> {
+    const results: Collected[] = [];
+    const tell = (one: Collected) => {
+      results.push(one);
+      onEach?.(one);
+    };
+    const doubts = besideRent ? new Map<Collection, LooksPaid>() : await this.#rents.doubtsOf(all);
+    for (const [rent, doubt] of doubts) tell({ rent, fate: { kind: "looks paid", doubt } });
+    for (const action of this.stored()) this.member.reserve(action);
+    await sendVolley(
+      this.member,
+      all.filter((rent) => !doubts.has(rent)),
+      async (rent, action) =>
+        tell({ rent, fate: await this.#finalFate(action, (setback) => this.options.onSetback?.(setback)) }),
+      this.options,
+    );
+    await this.options.beforeReceipt?.();
+    return results;
   }
 
   /** An action that ended without a receipt stays stored until the member has seen that, and dismissed it. */

@@ -2,6 +2,7 @@
 
 import { Operation } from "./actions.ts";
 import { CertifiedHeader } from "./blocks.ts";
+import { claimCodeIn } from "./claims.ts";
 import type { Client } from "./client.ts";
 import { pause } from "./failover.ts";
 import { Entry, Receipt } from "./receipts.ts";
@@ -33,7 +34,7 @@ export class ReceiptBook {
     const { inclusion, block } = entry.receipt;
     const { operation } = entry.action;
     if (inclusion.outcome.verdict !== "done") return;
-    if (operation.kind === "transfer") {
+    if (addsUp(operation)) {
       const paid = `${inclusion.position} ${block.header.time} ${toHex(CertifiedHeader.encode(block))}`;
       // By time, since positions are used again after a rescue.
       await this.notes.updateNote(nameOf(operation), (before) =>
@@ -47,7 +48,7 @@ export class ReceiptBook {
   }
 
   async lastPaid(operation: Operation): Promise<Paid | undefined> {
-    const note = operation.kind === "transfer" && (await this.notes.note(nameOf(operation)));
+    const note = addsUp(operation) && (await this.notes.note(nameOf(operation)));
     if (!note) return undefined;
     const { position, time, block } = paidIn(note);
     return block && this.client.isGivenUp(block) ? undefined : { position, time };
@@ -87,6 +88,9 @@ export class ReceiptBook {
   }
 }
 
+/** The ledger cannot tell such a payment's repeat from another. */
+const addsUp = (operation: Operation) =>
+  operation.kind === "transfer" || (operation.kind === "payRequest" && claimCodeIn(operation.made) !== undefined);
 const nameOf = (operation: Operation) => toHex(Operation.encode(operation));
 const wordsOf = (note = "") => note.split(" ").filter(Boolean);
 

@@ -3,17 +3,23 @@
 import { accessOf, localMonthOf, type Monthly, monthOf, openMonths } from "./access.ts";
 import type { Operation, Row } from "./actions.ts";
 import { startOfMonth } from "./calendar.ts";
+import { claimCodeIn } from "./claims.ts";
 import type { Trying } from "./failover.ts";
 import type { Line } from "./lines.ts";
+import { entriesOf } from "./lists.ts";
 import type { Member } from "./member.ts";
 import { isSameName } from "./payment-name.ts";
 import { queries } from "./queries.ts";
 import { sorts } from "./sorts.ts";
 import type { Account } from "./state.ts";
 import { rowsBefore } from "./statement.ts";
+import type { Verifier } from "./verifier.ts";
+import type { Collection } from "./volley.ts";
 import { MAX_VARINT, whole } from "./wire.ts";
 
 const IN_ADVANCE_MILLIS = 7n * 86_400_000n;
+/** For more, one read of the whole list is quicker than one for each. */
+const FEW_TENANTS = 16;
 
 /** Nothing was sent: it looks like that monthly payment, and would not count as this month's. */
 export class LooksLikeRent extends Error {
@@ -41,7 +47,7 @@ export function earliestFor(month: bigint): bigint {
 }
 
 /** As much of a monthly payment as its recipient sees too. */
-export type RentTerms = Omit<Monthly, "kind" | "key">;
+export type RentTerms = Omit<Monthly, "kind" | "key"> & { readonly hasBegun?: boolean };
 
 type Paid = { readonly amount: bigint; readonly reference?: string };
 const isOnTerms = (rent: RentTerms, { amount, reference = "" }: Paid) =>
@@ -54,13 +60,13 @@ export function mistakenFor(paid: Row, all: readonly Monthly[], time: bigint): M
   const rents = all.filter(({ recipient }) => recipient === paid.recipient);
   if (rents.length === 0) return undefined;
   const meant = localMonthOf(time);
-  const counted = rents.find((rent) => isOnTerms(rent, paid));
+  const counted = rents.find((rent) => isSameName(rent.name, paid.reference ?? ""));
   if (!counted) return rents.find((rent) => rent.nextMonth <= meant + 1n && resembles(rent, paid));
   return (openMonths(time).find((month) => counted.nextMonth <= month) ?? meant) === meant ? undefined : counted;
 }
 
 /**
- * A payment between the two that has the rent's amount or name, and that was neither another rent nor last month's.
+ * A payment between the two that has the rent's amount or name, and that the ledger has not counted.
  * @param rents the payer's
  */
 export function lookalikeOf(
@@ -68,14 +74,21 @@ export function lookalikeOf(
   rents: readonly RentTerms[],
   lines: readonly Line[],
   side: "paid" | "received",
+  verifier: Verifier,
 ): Line | undefined {
+  if (lines.length === 0) return undefined;
   const [from, start] = [earliestFor(month), startOfMonth(month)];
-  const wasCounted = (line: Line) =>
+  // Whatever bears a rent's name goes to it, once it has begun. Version 1 counted only collections.
+  const wasCounted = (line: Line, rent: RentTerms) =>
+    verifier.hadLeftVersion1Before(line.time)
+      ? rent.hasBegun !== false || line.time >= startOfMonth(rent.nextMonth)
+      : isOnTerms(rent, line) && line.time < start;
+  const isExplained = (line: Line) =>
     rents.some(
       (rent) =>
         rent.recipient === mandate.recipient &&
-        isOnTerms(rent, line) &&
-        (line.time < start || rent.nextMonth > month || rent !== mandate),
+        isSameName(rent.name, line.reference) &&
+        (!isSameName(rent.name, mandate.name) || wasCounted(line, rent)),
     );
   return lines.find(
     (line) =>
@@ -83,7 +96,7 @@ export function lookalikeOf(
       line.flow === side &&
       line.time >= from &&
       resembles(mandate, line) &&
-      !wasCounted(line),
+      !isExplained(line),
   );
 }
 
@@ -97,7 +110,8 @@ export class RentWatch {
   ) {}
 
   async doubtOf(operation: Operation): Promise<LooksLikeRent | LooksPaid | undefined> {
-    if (operation.kind === "collect") return this.#doubtOfCollecting(operation);
+    if (operation.kind === "collect") return (await this.doubtsOf([operation])).get(operation);
+    if (operation.kind === "payRequest" && claimCodeIn(operation.made)) return undefined;
     if (operation.kind !== "transfer" && operation.kind !== "payRequest") return undefined;
     const { value, time } = await this.#account(this.member.account);
     const paid = { ...operation, recipient: whole(operation.recipient), amount: whole(operation.amount) };
@@ -105,16 +119,37 @@ export class RentWatch {
     return rent && new LooksLikeRent(rent);
   }
 
-  async #doubtOfCollecting(rent: Operation & { kind: "collect" }): Promise<LooksPaid | undefined> {
-    const payer = whole(rent.payer);
-    const { value: own, time } = await this.#account(this.member.account);
-    const rents = payer === this.member.account ? monthliesOf(own, time) : await this.#rentsFrom(payer);
-    const month = whole(rent.month ?? monthOf(time));
-    const mandate = rents.find(({ name, nextMonth }) => isSameName(name, rent.name) && nextMonth <= month);
-    const side = payer === this.member.account ? "paid" : "received";
-    const line =
-      mandate && lookalikeOf({ payer, mandate, month }, rents, await this.#linesFrom(own, earliestFor(month)), side);
-    return line && new LooksPaid(line);
+  /** Those of the collections that may have been paid by hand. */
+  async doubtsOf(all: readonly Collection[]): Promise<Map<Collection, LooksPaid>> {
+    const { account, client } = this.member;
+    const { value: own, time } = await this.#account(account);
+    const monthFor = (rent: Collection) => whole(rent.month ?? monthOf(time));
+    const [firstMonth = 0n] = all.map(monthFor).sort((one, other) => Number(one - other));
+    const byParty = new Map<bigint | undefined, Line[]>();
+    for (const line of await this.#linesFrom(own, earliestFor(firstMonth))) {
+      if (!byParty.get(line.counterparty)?.push(line)) byParty.set(line.counterparty, [line]);
+    }
+    const tenants = new Map<bigint, RentTerms[]>();
+    if (all.length > FEW_TENANTS && client.verifier.hadLeftVersion1Before(MAX_VARINT)) {
+      for await (const { key, value } of entriesOf(client, sorts.tenants, account, this.trying))
+        tenants.set(
+          key,
+          value.map((rent) => ({ ...rent, recipient: account })),
+        );
+    }
+    const doubts = new Map<Collection, LooksPaid>();
+    for (const rent of all) {
+      const [payer, month, isOwn] = [whole(rent.payer), monthFor(rent), whole(rent.payer) === account];
+      const lines = byParty.get(isOwn ? whole(rent.recipient) : payer);
+      if (!lines) continue;
+      const rents = isOwn ? monthliesOf(own, time) : (tenants.get(payer) ?? (await this.#rentsFrom(payer)));
+      const terms = rents.find(({ name, nextMonth }) => isSameName(name, rent.name) && nextMonth !== month + 1n);
+      const mandate = terms && { ...terms, amount: whole(rent.amount) };
+      const line =
+        mandate && lookalikeOf({ payer, mandate, month }, rents, lines, isOwn ? "paid" : "received", client.verifier);
+      if (line) doubts.set(rent, new LooksPaid(line));
+    }
+    return doubts;
   }
 
   /** A landlord may not read a tenant's account. */

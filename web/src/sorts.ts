@@ -1,6 +1,7 @@
 /** The ledger's lists (PROTOCOL.md, "Trees"). Each is in order of account. */
 
 import { ROLES } from "./actions.ts";
+import { Claim, ClaimKey } from "./claims.ts";
 import { Key } from "./crypto.ts";
 import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
@@ -19,6 +20,13 @@ const byNumber = <V>(tag: number, owners: Sort<bigint, V>["owners"], value: Code
 const Tenancy = record({ name: text, amount: varint, nextMonth: varint, held: flag, hasBegun: flag });
 export type Tenancy = Decoded<typeof Tenancy>;
 
+const ofAccount = <K, V>(tag: number, key: Codec<K>, value: Codec<V>): Sort<K, V> => ({
+  tag,
+  owners: "accounts",
+  key,
+  value,
+});
+
 export const sorts = {
   /** The monthly payments to an account, by payer. */
   tenants: byNumber(2, "accounts", list(Tenancy)),
@@ -28,6 +36,11 @@ export const sorts = {
   readers: byNumber(48, "accounts", Key),
   /** Those that a steward has set. */
   creditLines: byNumber(25, "accounts", CreditLine),
+  /** These four have only the months of rent that were touched. `Dues` adds the others. */
+  claims: ofAccount(32, ClaimKey, Claim),
+  debts: ofAccount(33, ClaimKey, Claim),
+  offers: ofAccount(34, ClaimKey, Claim),
+  settled: ofAccount(35, ClaimKey, Claim),
   /** Moderators and admins are among them. */
   members: byNumber(16, "spaces", choice(ROLES)),
   /** With the admins. */
@@ -35,13 +48,6 @@ export const sorts = {
   listings: byNumber(18, "spaces", Listing),
   accounts: byNumber(24, "coops", Nothing),
 };
-
-const ofAccount = <K, V>(tag: number, key: Codec<K>, value: Codec<V>): Sort<K, V> => ({
-  tag,
-  owners: "accounts",
-  key,
-  value,
-});
 
 export const MORE_ROLES = ofAccount(1, Nothing, list(Membership));
 export const RUNS = ofAccount(4, fixed(16), RunRecord);

@@ -154,7 +154,7 @@ export function leafOfAccount(account: Uint8Array): Uint8Array {
   return concat(account.subarray(0, rest), hash(account.subarray(rest)));
 }
 
-const AccountFlags = where(varint, (flags) => flags < 512n, "an account has an unknown flag");
+const AccountFlags = where(varint, (flags) => flags < 1024n, "an account has an unknown flag");
 const AccountFields = record({
   balance: varint,
   used: Used,
@@ -173,6 +173,7 @@ const [STEWARD, FROZEN, EXTENDED, GUARDS, HAS_PAID_MONTHLY, HAS_CHANGED_KEY, HAS
 ];
 const HAS_TREE = 128n;
 const HAS_CREDIT = 256n;
+const CREDITOR = 512n;
 /** A payment may take the account so far below zero as `limit`. `backed` is what it takes of its co-op's ceiling. */
 export const CreditLine = record({ limit: varint, backed: varint, steward: varint });
 export type CreditLine = Decoded<typeof CreditLine>;
@@ -191,6 +192,8 @@ export interface Account extends AccountCard, Decoded<typeof AccountFields> {
   readonly collected?: Decoded<typeof Collected>;
   /** Only in a bare record, whose tree has its other roles. `queries.account` gives them all. */
   readonly hasMoreRoles?: true;
+  /** It has had a claim on somebody. */
+  readonly isCreditor?: true;
   /** The first bytes of the key that opened it, once another has been its first. */
   readonly openedWith?: Uint8Array;
   /** Without one, its balance is never negative. */
@@ -223,10 +226,23 @@ export const Account: Codec<Account> = {
       ...(flags & GUARDS ? { wards: Wards.read(reader) } : {}),
       ...(flags & HAS_PAID_MONTHLY ? { collected: Collected.read(reader) } : {}),
       ...(flags & HAS_MORE_ROLES ? { hasMoreRoles: true } : {}),
+      ...(flags & CREDITOR ? { isCreditor: true } : {}),
       ...(flags & HAS_TREE ? { tree: TreeRoot.read(reader) } : {}),
     };
   },
-  encode({ steward, frozen, openedWith, extension, wards, collected, hasMoreRoles, tree, creditLine, ...fields }) {
+  encode({
+    steward,
+    frozen,
+    openedWith,
+    extension,
+    wards,
+    collected,
+    hasMoreRoles,
+    isCreditor,
+    tree,
+    creditLine,
+    ...fields
+  }) {
     const flags =
       (steward ? STEWARD : 0n) |
       (frozen ? FROZEN : 0n) |
@@ -236,6 +252,7 @@ export const Account: Codec<Account> = {
       (openedWith ? HAS_CHANGED_KEY : 0n) |
       (hasMoreRoles ? HAS_MORE_ROLES : 0n) |
       (creditLine ? HAS_CREDIT : 0n) |
+      (isCreditor ? CREDITOR : 0n) |
       (tree ? HAS_TREE : 0n);
     return concat(
       Card.encode(fields),

@@ -150,6 +150,7 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
               carrying(access, motion).board.areOfficers === areOfficers,
       );
     case "pay":
+    case "claim":
     case "lapse":
       return "unfit change";
     case "keepOnly":

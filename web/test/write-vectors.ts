@@ -95,6 +95,11 @@ async function actions() {
     { kind: "recover", account: 9n, newKey: await provePossession(KEY, 9n) },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n, month: 684n },
+    {
+      kind: "changeClaim",
+      account: 7n,
+      change: { deed: "forgive", party: 9n, name: "Rent", slot: 686n, amount: 50n, dueDay: 0n },
+    },
     { kind: "payFrom", treasury: 3n, recipient: 9n, amount: 450n, reference: "Invoice 7", made: 1_800_000_000n },
     { kind: "payRequest", recipient: 9n, amount: 450n, reference: "Invoice 7", made: 1_800_000_000n },
   ];

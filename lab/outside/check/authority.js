@@ -24,7 +24,7 @@ export function* unauthorised(order) {
     if (kind === 'addKey' || kind === 'rotateKey') own.keys.add(operation.key);
     if (motion.kind && account !== signer && !of(account).trustees.has(signer)) yield { position, why: 'a stranger has voted' };
     if (motion.kind === 'keepOnly') of(account).recoveries.push({ signer, key: motion.key });
-    if (motion.kind === 'grant') of(account).grants.push({ signer, ...motion.mandate, paidMonths: new Set() });
+    if (motion.kind === 'grant') of(account).grants.push({ signer, ...motion.mandate, since: openMonths(block.time)[0], paidMonths: new Set() });
     if (motion.kind === 'cancel') of(account).grants.filter(({ name }) => folded(name) === folded(motion.name)).forEach((grant) => (grant.isCancelled = true));
     if (motion.kind === 'appoint') {
       motion.board.trustees.forEach((trustee) => of(account).trustees.add(trustee.account));
@@ -38,9 +38,9 @@ export function* unauthorised(order) {
     }
     if (kind === 'collect') {
       const month = operation.month ?? monthOf(block.time);
-      if (!openMonths(block.time).includes(month)) yield { position, why: 'it is that month nowhere on earth' };
+      if (month > openMonths(block.time).at(-1)) yield { position, why: 'that month has begun nowhere on earth' };
       const payer = of(operation.payer);
-      const grants = payer.grants.filter((grant) => folded(grant.name) === folded(operation.name) && ['recipient', 'amount'].every((field) => grant[field] === operation[field]));
+      const grants = payer.grants.filter((grant) => folded(grant.name) === folded(operation.name) && grant.recipient === operation.recipient && grant.amount >= operation.amount && grant.since <= month);
       // An officer's vote may wait for the others' while an earlier mandate is cancelled.
       const unspent = grants.find((grant) => (!grant.isCancelled || grant.signer !== operation.payer) && !grant.paidMonths.has(month));
       unspent?.paidMonths.add(month);

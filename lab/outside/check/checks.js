@@ -8,7 +8,7 @@ import { Books } from './books.js';
 import { isOfProcessSince } from './history.js';
 import { Model } from './model.js';
 import { folded } from './names.js';
-import { repeats } from './once.js';
+import { overpayments, repeats } from './once.js';
 
 const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'frozen', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
 const ACCUSATIONS = ['malformed', 'too-large', 'wrong-network', 'bad-signature'];
@@ -93,6 +93,8 @@ export const checks = {
   },
 
   'P3 what has a name is done once': (history) => repeats(history.order),
+
+  'P3 no invoice is paid beyond its amount': (history) => overpayments(history.order),
 
   *'P3 only what its owner signed'(history) {
     const network = history.all('network')[0].id;

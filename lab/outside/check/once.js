@@ -1,4 +1,5 @@
 // What has a name is done once: docs/PROTOCOL.md, section 3, and docs/ACCESS.md, "Mandates". This shares no rule with the model.
+import { codeIn } from './claims.js';
 import { folded, monthOf, openMonths } from './names.js';
 
 const DONE = 0;
@@ -25,13 +26,27 @@ export function* repeats(order) {
     if (motion?.kind === 'cancel') mandates.delete(`${account} ${folded(motion.name)}`);
 
     const deeds = kind === 'transfer' || kind === 'payRequest' ? rentByHand(signer, operation, block.time) : [];
-    if (kind === 'payRequest') deeds.push(`request "${folded(reference) || ` ${operation.made}`}" from ${signer} to ${recipient} for ${amount}`);
+    if (kind === 'payRequest' && !codeIn(operation.made)) deeds.push(`request "${folded(reference) || ` ${operation.made}`}" from ${signer} to ${recipient} for ${amount}`);
     if (kind === 'payFrom') deeds.push(`request "${folded(reference)}" from ${operation.payer} to ${recipient} for ${amount}`);
     if (kind === 'collect') deeds.push(rent(operation.payer, operation, operation.month ?? monthOf(block.time)));
     if (['enrol', 'offerWithBalance', 'appointSteward'].includes(kind)) deeds.push(`account of key ${operation.key} in co-op ${coops.get(signer) ?? signer}`);
     for (const deed of deeds) {
       if (positions.has(deed)) yield { deed, positions: [positions.get(deed), position] };
       positions.set(deed, position);
+    }
+  }
+}
+
+/** Yields each payment that takes an invoice beyond its amount. The recorder gives no invoice the name of a rent, and pays none that is declined. */
+export function* overpayments(order) {
+  const left = new Map();
+  for (const { action: { signer, operation }, position, payments } of order.filter(({ verdict }) => verdict === DONE)) {
+    const { kind, account, change, payer = signer, made } = operation;
+    if (change?.deed === 'bill') left.set([account, change.party, folded(change.name)].join(), change.amount);
+    const paid = kind === 'payBatch' ? operation.rows.filter((_, row) => payments[row].verdict === DONE) : [operation];
+    for (const { recipient, reference, amount } of paid.filter(({ reference }) => reference)) {
+      const invoice = [recipient, codeIn(made) ? codeIn(made).debtor : payer, folded(reference)].join();
+      if (left.has(invoice) && left.set(invoice, left.get(invoice) - amount).get(invoice) < 0) yield { invoice, position };
     }
   }
 }

@@ -6,6 +6,7 @@ import { openMonths } from './names.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
+const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS] = [100, 101, 102, 103];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -164,6 +165,12 @@ const plants = {
     'credit is given beyond the ceiling': (record) => record.overrule('setCreditLimit', OVER_CEILING),
     'credit within the ceiling is refused': (record) => record.refuse('setCreditLimit', OVER_CEILING),
     'a member sets their own limit': (record) => record.rewritePayment(record.signedLike(record.payment, operations.setCreditLimit(record.payment.action.signer, 0))),
+    'a stranger pays an invoice without its link': (record) => record.overrule('payRequest', NO_SUCH_CLAIM),
+    'an invoice is both accepted and declined': (record) => record.overrule('changeClaim', NO_SUCH_CLAIM),
+    'an invoice is made twice': (record) => record.overrule('changeClaim', CLAIM_EXISTS),
+    'a claim is paid beyond its amount': (record) => record.overrule('payRequest', BEYOND_CLAIM),
+    'a member is flooded with invoices': (record) => record.overrule('changeClaim', TOO_MANY_CLAIMS),
+    'a payment is refused for a claim that it does not name': (record) => record.rewritePayment({ verdict: BEYOND_CLAIM }),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
     'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
   },
@@ -188,6 +195,9 @@ const plants = {
     'a balance is brought forward twice': (record) => record.act((payer, keys) => [0, 1].map(() => [payer, operations.offerWithBalance(keys, 1, 1, 0, '')])),
     'a key opens two accounts': (record) => record.act((payer, keys) => [0, 1].map(() => [payer, operations.enrol(keys)])),
   },
+  'P3 no invoice is paid beyond its amount': {
+    'two payers both pay': (record) => record.overrule('payRequest', BEYOND_CLAIM),
+  },
   'P3 only what its owner signed': {
     'a bad signature is applied': (record) => record.rewritePayment({ encoded: Buffer.from(record.payment.encoded).fill(7, record.payment.encoded.length - 8) }),
     'a forgery that was sent is applied': (record) => record.change(record.truth.sent.get(record.payment.id), { flaw: 'S + L' }),
@@ -204,6 +214,8 @@ const plants = {
     'rent is taken twice in a month': (record) => record.act((payer, keys) => [rent(payer, keys), collection(payer), collection(payer)]),
     'rent is taken for a month to come': (record) =>
       record.act((payer, keys) => [rent(payer, keys), [payer, operations.collectMonth(payer, 'rent', 0, 1, record.latestMonth + 1)]]),
+    'rent is taken for a month before its grant': (record) =>
+      record.act((payer, keys) => [rent(payer, keys), [payer, operations.collectMonth(payer, 'rent', 0, 1, record.latestMonth - 2)]]),
     'rent is taken after it was cancelled': (record) =>
       record.act((payer, keys) => [rent(payer, keys), [payer, operations.vote(payer, motions.cancel('rent'))], collection(payer)]),
     "a treasury's key pays by itself": (record) => record.act((payer, keys) => [officers(payer, keys), [payer, operations.transfer(0, 1)]]),
@@ -231,6 +243,10 @@ const plants = {
       record.change(read, { value: { ...read.value, unpaid: [0] } });
     },
     'a role is wrong': (record) => record.misread({ roles: [999] }),
+    'a debt is left out of a list': (record) => {
+      const read = record.any('read', ({ array, value, position }) => array === 'claims' && value.claims.length > 0 && position <= record.truth.position);
+      record.change(read, { value: { claims: read.value.claims.slice(1) } });
+    },
   },
   'P5 no supermajority, no order': {
     'half of the nodes give a receipt': (record) => record.add({ kind: 'apart', at: record.any('loading').at - 1, sides: [[0, 1], [2, 3]] }),

@@ -41,13 +41,23 @@ export function openRecord(array, number, proof, header) {
   return { ...record, hasMoreRoles: false, roles: [...record.roles, ...more].sort((a, b) => a - b) };
 }
 
-export const SORTS = { members: 16, moderators: 17, listings: 18 };
+export const SORTS = { members: 16, moderators: 17, listings: 18, claims: 32, debts: 33, offers: 34 };
 
 /** One of a space's lists, which must be whole, as pairs of an account and its role or whether it is banned. */
 export function openList(list, space, proof, header) {
+  if (SORTS[list] >= SORTS.claims) return openClaims(list, space, proof, header);
   const record = openLeaf('spaces', space, proof, header);
   const pairOf = ({ key, value }) => [parseInt(key.slice(4) || '0', 16), list === 'listings' ? Reader.whole(value, shapes.listing).isBan : value[0]];
   return record && { pairs: entriesUnder(SORTS[list].toString(16), record.tree, proof.body).map(pairOf) };
+}
+
+/** Each as one text: the other party, the slot, and the claim's fields. */
+function openClaims(list, account, proof, header) {
+  const keyNumber = (r) => parseInt(r.bytes().toString('hex') || '0', 16);
+  const place = (r) => [keyNumber(r) - 1, r.hex(8) && keyNumber(r)];
+  const fields = (r) => [r.text(), ...Array.from({ length: 6 }, () => r.varint())];
+  const entries = entriesUnder(SORTS[list].toString(16), openLeaf('accounts', account, proof, header).tree, proof.body);
+  return { claims: entries.map(({ key, value }) => [Reader.whole(fromHex(key.slice(2)), place), Reader.whole(value, fields)].join()).sort() };
 }
 
 /** Its `bodyHash` is null if it is proved to be erased. */

@@ -57,6 +57,9 @@ const mandate = (r) =>
     5: () => ({ kind: 'allowance', key: r.hex(), name: r.text(), bookkeeper: r.varint(), credits: r.varint(), month: r.varint(), spent: r.varint() }),
   });
 
+export const DEEDS = ['bill', 'accept', 'decline', 'forgive', 'refund'];
+const claimChange = (r) => ({ deed: DEEDS[r.octet()], party: r.varint() - 1, name: r.text(), slot: r.varint(), amount: r.varint(), dueDay: r.varint() });
+
 const motion = (r) =>
   oneOf(r, {
     0: () => ({ kind: 'withdraw' }),
@@ -68,6 +71,7 @@ const motion = (r) =>
     6: () => ({ kind: 'cancel', name: r.text() }),
     7: () => ({ kind: 'lapse' }),
     8: () => ({ kind: 'pay', recipient: r.varint(), amount: r.varint(), reference: r.text() }),
+    9: () => ({ kind: 'claim', change: claimChange(r) }),
   });
 
 const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.hex() });
@@ -120,6 +124,7 @@ const operation = (r) =>
     81: () => ({ kind: 'createClosedSpace', name: r.text(), showsPast: r.flag() }),
     82: () => ({ kind: 'post', purpose: r.octet(), turn: r.varint(), space: r.varint(), textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
+    100: () => ({ kind: 'changeClaim', account: r.varint(), change: claimChange(r) }),
   });
 
 export const action = (r) => ({

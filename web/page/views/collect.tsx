@@ -1,10 +1,11 @@
 /** For whoever is paid monthly: who has paid, who has not, and collecting what is due. */
+import { type Signal, signal } from "@preact/signals";
 import {
   accountName,
-  earliestFor,
-  type Line,
+  type Collected,
+  type Collection,
+  collectionOfDue,
   localMonthOf,
-  lookalikeOf,
   MAX_AGE_MILLIS,
   queries,
   type Range,
@@ -13,14 +14,17 @@ import {
   type Tenancy,
 } from "../../src/index.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
-import { accountsIn, Field, Form, useWatched } from "../parts.tsx";
+import { accountsIn, Field, Form, LongList, useWatched } from "../parts.tsx";
 import { collectionOf, type Rent, rentFrom, rentsOf, rentWords } from "../rents.ts";
 import type { Session } from "../session.ts";
-import { complaint, counted, credits, monthWords, when } from "../words.ts";
+import { complaint, counted, credits, figure, monthWords, refusal, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 
 const ACCOUNTS_PER_READ = 64;
 const REFRESH_MILLIS = 15_000;
+/** So many each get a notice and a receipt's button of their own. */
+const FEW = 4;
+const NAMED_FAILURES = 5;
 
 interface Payer {
   readonly account: bigint;
@@ -86,62 +90,95 @@ function whyNothingIsDue(session: Session, payers: readonly Payer[]): string {
     : `Nothing is due from ${who} in this month.`;
 }
 
+/** This month's, and all that is owed from before. */
+async function collectionsFrom(session: Session, payers: readonly Payer[]): Promise<Collection[]> {
+  const { connection, account } = session;
+  if (connection.isInVersion1)
+    return payers.flatMap(({ rents }) => rents.filter(mayCollect)).map((rent) => collectionOf(rent, connection));
+  const named = new Set<bigint | undefined>(payers.map((payer) => payer.account));
+  const dues = await session.duesOf(account, payers.length === 1 ? payers[0]?.account : undefined).owedTo();
+  return dues
+    .filter(({ debtor, mandate }) => named.has(debtor) && !mandate?.held)
+    .flatMap((due) => collectionOfDue(due) ?? []);
+}
+
 async function reviewCollection(session: Session, accounts: readonly bigint[]): Promise<Question> {
   if (accounts.length === 0) throw new RangeError("Name an account to collect from.");
   const payers = (await readPayers(session, accounts)).slice(0, accounts.length);
-  for (const { account, rents } of payers) if (rents.length > 0) session.payers.add(account);
-  const rents = payers.flatMap((payer) => payer.rents);
-  const [due, obstacles] = [rents.filter(mayCollect), payers.flatMap(obstaclesOf)];
-  if (!due[0]) {
+  if (payers.length <= FEW || session.connection.isInVersion1)
+    for (const { account, rents } of payers) if (rents.length > 0) session.payers.add(account);
+  const [all, obstacles] = [await collectionsFrom(session, payers), payers.flatMap(obstaclesOf)];
+  if (all.length === 0) {
     const others = payers.filter((payer) => obstaclesOf(payer).length === 0);
     throw new RangeError([...obstacles, ...(others.length > 0 ? [whyNothingIsDue(session, others)] : [])].join(" "));
   }
-  const lines = await session.linesSince(await session.read(session.account), earliestFor(due[0].month));
+  const doubts = await session.outbox.doubtsOf(all);
+  // Among many, one tap must not take a rent twice.
+  const due = all.length > FEW && payers.length > 1 ? all.filter((rent) => !doubts.has(rent)) : all;
+  const warnings = [...doubts].map(
+    ([{ payer, name }, { line }]) =>
+      `${accountName(payer)} paid you ${credits(line.amount)} on ${when(line.time)}. ${due === all ? `If that was “${name}”, this takes it a second time.` : `That may have been “${name}”, so it is left out. To take it, collect from them alone.`}`,
+  );
+  const answered = signal(0);
   return {
-    title: `Collect for ${monthWords(due[0].month)}?`,
+    title: `Collect ${credits(due.reduce((sum, { amount }) => sum + amount, 0n))}, in ${counted(due.length, "payment")}?`,
     says: [
-      ...[...obstacles, ...due.flatMap((rent) => doubtsOf(rent, rents, lines))].map((words) => (
-        <Warning key={words}>{words}</Warning>
-      )),
-      <ul key="due" class="lines">
-        {due.map(({ payer, mandate }) => (
-          <li key={`${payer} ${mandate.name}`}>
+      <Progress key="progress" answered={answered} count={due.length} />,
+      ...[...obstacles, ...warnings].map((words) => <Warning key={words}>{words}</Warning>),
+      <LongList key="due" label="What is due" items={due}>
+        {({ payer, name, amount, month }) => (
+          <li key={`${payer} ${month} ${name}`}>
             <span class="grow">
-              <Who session={session} account={payer} />, for <bdi>“{mandate.name}”</bdi>
+              <Who session={session} account={payer} />, for <bdi>“{name}”</bdi>
+              {month !== undefined && `, ${monthWords(month)}`}
             </span>
-            {credits(mandate.amount)}
+            {credits(amount)}
           </li>
-        ))}
-      </ul>,
+        )}
+      </LongList>,
       "It is taken at once, and cannot be undone.",
     ],
     button: "Collect now",
-    act: () => collect(session, due),
+    act: () => (due.length > FEW ? collectTogether(session, due, answered) : collectInTurn(session, due)),
   };
 }
 
-function doubtsOf(rent: Rent, all: readonly Rent[], lines: readonly Line[]): string[] {
-  const own = all.filter(({ payer }) => payer === rent.payer).map(({ mandate }) => mandate);
-  const line = lookalikeOf(rent, own, lines, "received");
-  return line
-    ? [
-        `${accountName(rent.payer)} paid you ${credits(line.amount)} on ${when(line.time)}. If that was “${rent.mandate.name}”, this takes it a second time.`,
-      ]
-    : [];
-}
+const Progress = ({ answered, count }: { answered: Signal<number>; count: number }) =>
+  answered.value > 0 ? (
+    <p class="notice waiting">
+      {figure(answered.value)} of {figure(count)} have their answer. If you close this page, collect the rest later.
+    </p>
+  ) : null;
 
 /** Each has a fate of its own, so a failure must say whose it is. */
-async function collect(session: Session, due: readonly Rent[]): Promise<void> {
+async function collectInTurn(session: Session, due: readonly Collection[]): Promise<void> {
   const failures: string[] = [];
   for (const rent of due) {
-    await session.outbox
-      .send(collectionOf(rent, session.connection), undefined, { besideRent: true })
-      .catch((error) => {
-        const reason = complaint(error).replace(/^./, (first) => first.toLowerCase());
-        failures.push(`From ${accountName(rent.payer)}. For “${rent.mandate.name}”: ${reason}`);
-      });
+    await session.outbox.send(rent, undefined, { besideRent: true }).catch((error) => {
+      const reason = complaint(error).replace(/^./, (first) => first.toLowerCase());
+      failures.push(`From ${accountName(rent.payer)}. For “${rent.name}”: ${reason}`);
+    });
   }
   if (failures.length > 0) throw new Error(failures.join(" "));
+}
+
+function failureOf({ rent, fate }: Collected): string[] {
+  const verdict = fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome.verdict : undefined;
+  const reason = verdict ? refusal(verdict) : "It has no receipt. It is safe to collect again.";
+  return verdict === "done" || verdict === "not due"
+    ? []
+    : [`From ${accountName(rent.payer)}, for “${rent.name}”: ${reason}`];
+}
+
+async function collectTogether(session: Session, due: readonly Collection[], answered: Signal<number>): Promise<void> {
+  const failures = (await session.outbox.collect(due, { besideRent: true }, () => answered.value++)).flatMap(failureOf);
+  answered.value = 0;
+  session.refresh().catch(() => {});
+  if (failures.length > 0) {
+    throw new Error(
+      `${figure(due.length - failures.length)} of ${figure(due.length)} are paid. The others are under “Owed to you”. ${failures.slice(0, NAMED_FAILURES).join(" ")}`,
+    );
+  }
 }
 
 export function Collect({ session }: { session: Session }) {
@@ -179,27 +216,28 @@ function Payers({ session }: { session: Session }) {
       <small>
         All who have set one up, and those whom this device has seen you collect from, as at {when(payers[0].time)}.
       </small>
-      <ul class="lines wrapping" aria-label="Who pays you">
-        {payers
-          .toSorted(
-            (one, other) => Number(isSettled(one)) - Number(isSettled(other)) || Number(one.account - other.account),
-          )
-          .map(({ account, rents }) => (
-            <li key={String(account)}>
-              <span class="grow">
-                <Who session={session} account={account} />
-                {rents.length === 0 && <small class="bad">They no longer have a monthly payment to you.</small>}
-                {rents.map((rent) => (
-                  <small key={rent.mandate.name} class={rent.isDue ? "bad" : ""}>
-                    <bdi>“{rent.mandate.name}”</bdi>, {credits(rent.mandate.amount)}. {rentWords(rent)}
-                    {rent.mandate.held && " They must confirm it, since the device that set it up is gone."}
-                  </small>
-                ))}
-              </span>
-              {rents.length === 0 && <Form button="Hide" quiet onSubmit={() => session.payers.remove(account)} />}
-            </li>
-          ))}
-      </ul>
+      <LongList
+        label="Who pays you"
+        items={payers.toSorted(
+          (one, other) => Number(isSettled(one)) - Number(isSettled(other)) || Number(one.account - other.account),
+        )}
+      >
+        {({ account, rents }) => (
+          <li key={String(account)}>
+            <span class="grow">
+              <Who session={session} account={account} />
+              {rents.length === 0 && <small class="bad">They no longer have a monthly payment to you.</small>}
+              {rents.map((rent) => (
+                <small key={rent.mandate.name} class={rent.isDue ? "bad" : ""}>
+                  <bdi>“{rent.mandate.name}”</bdi>, {credits(rent.mandate.amount)}. {rentWords(rent)}
+                  {rent.mandate.held && " They must confirm it, since the device that set it up is gone."}
+                </small>
+              ))}
+            </span>
+            {rents.length === 0 && <Form button="Hide" quiet onSubmit={() => session.payers.remove(account)} />}
+          </li>
+        )}
+      </LongList>
       <ConfirmedForm
         button="Collect all that is due"
         quiet

@@ -57,7 +57,11 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
   if (outcome.verdict === "approved")
     return { tone: "waiting", headline: "Vote counted", detail: `${refusal("approved")} ${checked}` };
   if (outcome.verdict !== "done") {
-    return { tone: "bad", headline: "Refused", detail: `${refusal(outcome.verdict)} Nothing was changed.` };
+    return {
+      tone: "bad",
+      headline: "Refused",
+      detail: `${refusal(outcome.verdict)} Nothing was ${outcome.verdict === "payer short" ? "paid" : "changed"}.`,
+    };
   }
   if (operation.kind !== "vote" && operation.kind !== "recover") {
     return { tone: "good", headline: "Saved", detail: `${creation(entry)}It was done at ${time}. ${checked}` };

@@ -12,12 +12,14 @@ interface Invoice {
   readonly recipient: bigint;
   readonly amount: bigint;
   readonly reference: string;
+  /** A claim's code, if it is to pay nothing else. */
+  readonly made?: bigint;
 }
 
 export async function reviewInvoice(
   session: Session,
   treasury: bigint,
-  { recipient, amount, reference }: Invoice,
+  { recipient, amount, reference, made }: Invoice,
 ): Promise<Question> {
   if (!foldName(reference)) throw new RangeError("Give the invoice's number or name. It is paid once under that.");
   const [payee, { time }] = await Promise.all([
@@ -37,7 +39,8 @@ export async function reviewInvoice(
       "If your allowance covers it, or yours is the last approval that it needs, it is paid at once and cannot be taken back.",
     ],
     button: "Yes, pay it",
-    act: () => session.outbox.send({ kind: "payFrom", treasury, recipient, amount, reference, made: time / 1000n }),
+    act: () =>
+      session.outbox.send({ kind: "payFrom", treasury, recipient, amount, reference, made: made ?? time / 1000n }),
   };
 }
 

@@ -5,6 +5,7 @@ import type { Governed, Session } from "../session.ts";
 import { credits, keyWords, NO_TRUSTEE } from "../words.ts";
 import { AccountRoll } from "./account-roll.tsx";
 import { VoteButton } from "./change.tsx";
+import { ClaimLists } from "./claims.tsx";
 import { OpenLink } from "./codes.tsx";
 import { GiveAllowance, PayInvoice } from "./invoices.tsx";
 import { MakeSpareKey } from "./key-file.tsx";
@@ -129,6 +130,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           <ApproveRun {...treasury} />
           <SetUpMonthly {...treasury} />
           <GiveAllowance {...treasury} />
+          <ClaimLists {...treasury} />
           <details>
             <summary>Its officers</summary>
             <Trustees {...treasury} />

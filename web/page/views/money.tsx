@@ -2,6 +2,7 @@ import { Card } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { BROWSERS_FORGET } from "../words.ts";
 import { Balance } from "./balance.tsx";
+import { ClaimLists } from "./claims.tsx";
 import { OpenLink } from "./codes.tsx";
 import { MakeSpareKey } from "./key-file.tsx";
 import { OwnMandates } from "./mandates.tsx";
@@ -39,6 +40,11 @@ export function Money({ session }: { session: Session }) {
           </>
         )}
         {own && <OwnMandates {...own} />}
+        {own && !session.connection.isInVersion1 && (
+          <Card title="Invoices and arrears">
+            <ClaimLists {...own} />
+          </Card>
+        )}
       </div>
       <Statement session={session} />
     </div>

@@ -1,6 +1,15 @@
 /** Paying: by number, by a request, or from contacts. All three end in the same confirmation. */
 import { useSignal } from "@preact/signals";
-import { formatLink, type LinkOf, parseAccountName, requestStatus } from "../../src/index.ts";
+import {
+  claimCodeIn,
+  claimKey,
+  formatLink,
+  type LinkOf,
+  parseAccountName,
+  queries,
+  requestStatus,
+  sorts,
+} from "../../src/index.ts";
 import { Confirmation, ConfirmedForm, type Question } from "../confirmation.tsx";
 import {
   amountOf,
@@ -15,6 +24,7 @@ import {
   WAITING_MILLIS,
 } from "../parts.tsx";
 import type { Session } from "../session.ts";
+import { knownUnit } from "../unit.ts";
 import { amountLabel, credits } from "../words.ts";
 import { Code } from "./codes.tsx";
 import { type Payee, PayeeName, payeeOf } from "./payee.tsx";
@@ -74,7 +84,7 @@ interface RequestProps {
 
 export function Requested({ session, link }: Omit<RequestProps, "payee">) {
   const isOwn = link.account === session.account;
-  const View = link.amount > 0n && !isOwn ? Bill : Contact;
+  const View = link.amount > 0n && !isOwn ? (claimCodeIn(link.made) ? Invoice : Bill) : Contact;
   return (
     <Card title={isOwn ? "Your name" : "Pay"} class="narrow">
       <Loaded load={() => payeeOf(session, link.account, link.card)}>
@@ -107,6 +117,49 @@ function Bill({ session, link: { amount, reference = "", made = 0n }, payee }: R
           </>
         )
       }
+    </Loaded>
+  );
+}
+
+/** The ledger knows what is left of it, and shows that to its debtor. */
+function Invoice({ session, link: { amount, reference = "", made }, payee }: RequestProps) {
+  const readLeft = async () => {
+    if (claimCodeIn(made)?.debtor !== session.account) return amount;
+    for (const sort of [sorts.offers, sorts.debts]) {
+      const { value } = await session.connection.read(
+        queries.entry(sort, session.account, claimKey(payee.account, reference)),
+      );
+      if (value) return value.amount - value.paid - value.forgiven;
+    }
+    return 0n;
+  };
+  const review = (field: Fields) =>
+    reviewPayment(session, payee, { amount: amountOf(field("part")), reference, made }).then(thenLeave);
+  return (
+    <Loaded load={readLeft}>
+      {(left) => (
+        <>
+          <PayeeName payee={payee} />
+          <p>
+            The invoice <bdi>“{reference}”</bdi>.
+          </p>
+          {left > 0n ? (
+            <ConfirmedForm button="Review" review={review}>
+              <Field
+                label="How much you pay"
+                name="part"
+                numeric
+                initial={knownUnit().plain(left)}
+                hint="All of it, or a part."
+              />
+            </ConfirmedForm>
+          ) : (
+            <p class="notice good" role="status">
+              <strong>Nothing is left to pay.</strong> It has been paid, declined or withdrawn.
+            </p>
+          )}
+        </>
+      )}
     </Loaded>
   );
 }

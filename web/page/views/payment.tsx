@@ -1,6 +1,10 @@
 /** The review of one payment, however it began. It looks for every way in which the member may be paying twice. */
 import {
   accountName,
+  claimCode,
+  claimCodeIn,
+  collectionOfDue,
+  type Due,
   isLocked,
   isSameName,
   type Line,
@@ -17,7 +21,7 @@ import { LOCKED } from "../access-words.ts";
 import { type Question, Warning } from "../confirmation.tsx";
 import { collectionOf, type Rent, rentsOf } from "../rents.ts";
 import type { Governed, Session } from "../session.ts";
-import { credits, monthWords, when } from "../words.ts";
+import { claimWords, credits, monthWords, when } from "../words.ts";
 import { type Payee, PayeeName } from "./payee.tsx";
 
 /** So far back the statement is searched for an equal payment from any device. This device remembers its own for good. */
@@ -29,6 +33,8 @@ export interface Terms {
   readonly reference: string;
   /** When the request was made, if this pays one. */
   readonly made?: bigint;
+  /** The month of rent that it is meant for. Otherwise it is for the oldest. */
+  readonly month?: bigint;
 }
 
 interface Plan {
@@ -48,15 +54,22 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   }
   const lines = await session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES).catch(() => undefined);
   const rents = rentsOf(own.account, own.record, own.time).filter(({ mandate }) => mandate.recipient === payee.account);
+  const isForAnInvoice = claimCodeIn(terms.made) && terms.made !== claimCode(own.account);
   const rent = rents.find(
     ({ mandate, isPaid }) =>
+      !isForAnInvoice &&
       (isPaid || openMonths(own.time).some((month) => mandate.nextMonth <= month)) &&
       mandate.amount === amount &&
       isSameName(mandate.name, reference),
   );
-  const plan = rent
-    ? planRent(session, rent, rents, lines ?? [])
-    : await planTransfer(own, payee.account, terms, rents, lines ?? []);
+  const owed = await owedUnder(own, payee.account, terms);
+  const isJustThisMonth = rent && owed.every((due) => due.month === rent.month && due.left === amount);
+  const plan =
+    !isJustThisMonth && (owed.length > 0 || claimCodeIn(terms.made))
+      ? await planClaim(own, payee.account, terms, owed)
+      : rent
+        ? planRent(session, rent, rents, lines ?? [])
+        : await planTransfer(own, payee.account, terms, rents, lines ?? []);
   if (amount > spendable(own.record))
     throw new RangeError(
       `You have only ${credits(spendable(own.record))}${own.record.creditLine ? ", with your credit" : ""}.`,
@@ -91,6 +104,58 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   };
 }
 
+/** What the ledger would count the payment for, in its order. */
+async function owedUnder(
+  { session, account, record, access }: Governed,
+  creditor: bigint,
+  { reference, made }: Terms,
+): Promise<Due[]> {
+  if (!reference || (!record.tree && access.mandates.length === 0)) return [];
+  const dues = session.duesOf(account, creditor);
+  // In this order, one that is accepted between the two reads shows in at least one of them.
+  const named = [...(await dues.offered()), ...(await dues.owedBy())].filter(({ name }) => isSameName(name, reference));
+  if (claimCodeIn(made) && made !== claimCode(account))
+    return named.filter(({ secret }) => claimCode(account, secret) === made);
+  const mandate = mandateCalled(access, reference);
+  const isRent =
+    (mandate?.kind === "monthly" && mandate.recipient === creditor) || named.some(({ kind }) => kind === "rent");
+  return named.filter(({ kind }) => (kind === "rent") === isRent);
+}
+
+async function planClaim(
+  { session, account }: Governed,
+  recipient: bigint,
+  { amount, reference, made, month }: Terms,
+  owed: readonly Due[],
+): Promise<Plan> {
+  const code = claimCodeIn(made);
+  const left = owed.reduce((sum, due) => sum + due.left, 0n);
+  if (amount > left && (!code || code.debtor === account))
+    throw new RangeError(
+      left > 0n ? `Only ${credits(left)} is left of “${reference}”.` : `Nothing is left to pay of “${reference}”.`,
+    );
+  const meant = owed.find((due) => due.month === month) ?? owed[0];
+  const collection = meant?.left === amount && !meant.mandate?.held && collectionOfDue(meant);
+  if (collection) return { operation: collection, note: `This pays the rest of ${claimWords(meant)}.`, warnings: [] };
+  const operation = {
+    kind: "payRequest",
+    recipient,
+    amount,
+    reference,
+    made: code && made ? made : claimCode(account),
+  } as const;
+  const after = await session.outbox.lastPaid(operation);
+  return {
+    operation,
+    note: owed[0]
+      ? `This goes to ${claimWords(owed[0])}${owed.length > 1 ? " first" : ""}. Then ${credits(left - amount)} is left to pay.`
+      : "This is an invoice that others may pay too. The ledger refuses more than is left of it.",
+    warnings: [after && `You paid an equal part on ${when(after.time)}. Go on only if you mean to pay another.`],
+    isRepeat: after !== undefined,
+    after,
+  };
+}
+
 function planRent({ connection }: Session, rent: Rent, all: readonly Rent[], lines: readonly Line[]): Plan {
   const { name, held, nextMonth } = rent.mandate;
   const what = `“${name}” for ${monthWords(rent.month)}`;
@@ -104,6 +169,7 @@ function planRent({ connection }: Session, rent: Rent, all: readonly Rent[], lin
     all.map(({ mandate }) => mandate),
     lines,
     "paid",
+    connection.client.verifier,
   );
   return {
     operation: collectionOf(rent, connection),

@@ -16,6 +16,7 @@ import { Loaded } from "../parts.tsx";
 import type { Guarded, Session } from "../session.ts";
 import { BROWSERS_FORGET, keyWords, motionWords, span, when } from "../words.ts";
 import { reviewChange, VoteButton } from "./change.tsx";
+import { reviewClaimChange } from "./claims.tsx";
 import { Code } from "./codes.tsx";
 import { reviewInvoice } from "./invoices.tsx";
 import { withKeyFile } from "./key-file.tsx";
@@ -46,7 +47,9 @@ export function Votes({ session, account, access }: Guarded) {
       ? reviewMonthly(session, account, motion.mandate)
       : motion.kind === "pay"
         ? reviewInvoice(session, account, motion)
-        : reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
+        : motion.kind === "claim"
+          ? reviewClaimChange(session, account, motion.change)
+          : reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
   const nameOf = (place: bigint) => {
     const key = keys[Number(place)];
     if (key) return place === voter ? "This device" : `The device ${keyWords(key)}`;

@@ -174,7 +174,7 @@ final class MandateCommands {
     @Command(
             name = "collect",
             description =
-                    "Make the monthly payments that are due from these accounts to you, or from you, for the month that it is here. It is safe to repeat.")
+                    "Make the monthly payments that are due from these accounts to you, or from you, for the month that it is here and all that are owed from before. It is safe to repeat.")
     void collect(
             @Mixin Acting acting,
             @Parameters(
@@ -184,133 +184,10 @@ final class MandateCommands {
                     @Nullable
                     List<String> named)
             throws IOException {
-        List<String> payers = named == null ? tenantsOf(acting) : named;
-        Dues due = duesFrom(payers, acting);
-        if (due.payments().isEmpty()) {
-            due.requireCurrent();
-            due.requireOfThisMonth();
-            due.requireMandates();
-            acting.home().say("Nothing is due.");
-            return;
-        }
-        boolean hasFailed = false;
-        for (Operation payment : due.payments()) {
-            try {
-                acting.perform(payment);
-            } catch (CommandException | CompletionException e) {
-                // One tenant who is short must not keep the others' rent from being paid.
-                acting.home().warn(Words.explain(e));
-                hasFailed = true;
-            }
-        }
-        // The ledger has the last word: an action whose answer was lost may have been applied, another may have come
-        // first, and the first answer may have been too old to show all.
-        Dues left = duesFrom(payers, acting);
-        if (!left.payments().isEmpty()) {
-            throw new CommandException(left.payments().size() + " of "
-                    + Math.max(left.payments().size(), due.payments().size()) + " payments are not proved to be made"
-                    + left.gap().map(words -> ", and " + words).orElse(""));
-        }
-        left.requireOfThisMonth();
-        left.requireMandates();
-        acting.home().say(hasFailed ? "Nothing more is due." : "All that was due is paid.");
+        new RentCollection(acting, named == null ? List.of() : named).perform();
     }
 
-    /** @param withoutMandate the payers who have set up no monthly payment to the signer, or have ended it */
-    private record Dues(List<Operation> payments, List<Long> withoutMandate, long asOfMillis) {
-        void requireMandates() {
-            if (gap().isPresent()) {
-                throw new CommandException(gap().get() + ". Nothing else is due.");
-            }
-        }
-
-        Optional<String> gap() {
-            return withoutMandate.stream()
-                    .map(AccountName::of)
-                    .reduce((some, next) -> some + ", " + next)
-                    .map(names -> "there is no monthly payment to collect from " + names
-                            + ": none was set up, or it has ended");
-        }
-
-        /** An old answer is good for finding what is due, but does not show that nothing is. */
-        void requireCurrent() {
-            if (System.currentTimeMillis() - asOfMillis > LedgerClock.MAX_AGE.toMillis()) {
-                throw unknown();
-            }
-        }
-
-        /** An answer that passes for current may still be from the month before. */
-        void requireOfThisMonth() {
-            long latestMillis = Math.max(System.currentTimeMillis(), asOfMillis + LedgerClock.MAX_AGE.toMillis());
-            if (monthOf(latestMillis) > monthOf(asOfMillis)) {
-                throw unknown();
-            }
-        }
-
-        private CommandException unknown() {
-            return new CommandException("nothing is left of what was due at " + Words.time(asOfMillis)
-                    + ", but no node has proved what is due now. It is safe to repeat the command.");
-        }
-    }
-
-    private static Dues duesFrom(List<String> payers, Acting acting) throws IOException {
-        var due = new ArrayList<Operation>();
-        var withoutMandate = new ArrayList<Long>();
-        long signer = acting.signersAccount();
-        long oldestMillis = Long.MAX_VALUE;
-        try (Session session = acting.open()) {
-            // It also tells which version the network runs.
-            session.read(new Query.OfAccount(signer));
-            oldestMillis = payers.isEmpty() ? session.lastReadMillis() : oldestMillis;
-            for (long payer :
-                    payers.stream().map(acting.wallet()::account).distinct().toList()) {
-                Map<Long, List<Tenancy>> rents = rentsByRecipient(payer, signer, session);
-                if (rents.isEmpty()) {
-                    withoutMandate.add(payer);
-                }
-                long month = monthOf(session.client().clock().newestBlockMillis());
-                rents.forEach((recipient, own) -> own.stream()
-                        .filter(rent -> rent.isDueIn(month))
-                        .map(rent -> new Operation.Collect(payer, rent.name(), recipient, rent.amount(), month))
-                        .map(collect ->
-                                Version1Forms.ifNeeded(collect, session.client().verifier()))
-                        .forEach(due::add));
-                oldestMillis = Math.min(oldestMillis, session.lastReadMillis());
-            }
-        }
-        return new Dues(due, withoutMandate, oldestMillis);
-    }
-
-    private static List<String> tenantsOf(Acting acting) throws IOException {
-        var tenants = new ArrayList<String>();
-        try (Session session = acting.open()) {
-            session.list(
-                    Sorts.TENANTS,
-                    acting.signersAccount(),
-                    "such account",
-                    (payer, _) -> tenants.add(AccountName.of(payer)));
-        }
-        return tenants;
-    }
-
-    /** Those that the signer may make. A landlord may not read a tenant's account, and has them in its own list. */
-    private static Map<Long, List<Tenancy>> rentsByRecipient(long payer, long signer, Session session) {
-        var rents = new LinkedHashMap<Long, List<Tenancy>>();
-        if (signer != payer && !Version1Forms.isInVersion1(session.client().verifier())) {
-            session.read(new Query.OfEntry<>(Sorts.TENANTS, signer, payer))
-                    .value()
-                    .ifPresent(own -> rents.put(signer, own));
-            return rents;
-        }
-        Account account = session.find(new Query.OfAccount(payer), "account " + AccountName.of(payer));
-        account.accessAt(session.lastReadMillis())
-                .monthlies()
-                .filter(rent -> signer == payer || signer == rent.recipient())
-                .forEach(rent -> rents.put(rent.recipient(), Tenancy.of(account, rent.recipient())));
-        return rents;
-    }
-
-    private static long monthOf(long timeMillis) {
+    static long monthOf(long timeMillis) {
         return Months.at(timeMillis, ZoneId.systemDefault());
     }
 

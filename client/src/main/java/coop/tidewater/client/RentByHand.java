@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import java.util.function.Supplier;
+
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -28,62 +30,52 @@ public final class RentByHand {
 
     private final LedgerClient client;
     private final long account;
-    private final long month;
-    private final long startMillis;
+    private final long firstMonth;
     private final Map<Long, List<StatementLine>> linesByCounterparty = new HashMap<>();
     private long readMillis;
     private long readPosition;
 
-    /** For the collections that this account signs for this month. It reads each line of the statement once, however many there are. */
-    public RentByHand(LedgerClient client, long account, long month) {
+    /** For the collections that this account signs, for this month or later ones. It reads each line of the statement once, however many there are. */
+    public RentByHand(LedgerClient client, long account, long firstMonth) {
         this.client = client;
         this.account = account;
-        this.month = month;
-        this.startMillis = Statement.Period.startOf(Months.named(month).atDay(1));
-        this.readMillis = Math.max(0, startMillis - IN_ADVANCE.toMillis());
+        this.firstMonth = firstMonth;
+        this.readMillis = Math.max(0, startMillisOf(firstMonth) - IN_ADVANCE.toMillis());
     }
 
     public boolean isFor(long signer, long collectedMonth) {
-        return account == signer && month == collectedMonth;
+        return account == signer && firstMonth <= collectedMonth;
     }
 
-    /** A payment between the two that has the rent's amount or name, and that was neither another rent nor last month's. */
-    public synchronized Optional<StatementLine> lookalikeOf(Operation.Collect rent) {
-        readNewLines();
+    /** A payment between the two that has the rent's amount or name, and that the ledger has not counted. It goes by the lines that are {@linkplain #readNewLines read}. */
+    public synchronized Optional<StatementLine> lookalikeOf(Operation.Collect rent, long month, Supplier<List<Tenancy>> rentsBetween) {
         boolean isPayer = account == rent.payer();
-        List<StatementLine> alike =
-                linesByCounterparty.getOrDefault(isPayer ? rent.recipient() : rent.payer(), List.of()).stream()
-                        .filter(line ->
-                                line.flow() == (isPayer ? StatementLine.Flow.PAID : StatementLine.Flow.RECEIVED))
-                        .filter(line ->
-                                line.amount() == rent.amount() || PaymentName.same(line.reference(), rent.name()))
-                        .toList();
-        List<Tenancy> rents = alike.isEmpty() ? List.of() : rentsBetween(rent.payer(), rent.recipient());
+        List<StatementLine> alike = linesByCounterparty.getOrDefault(isPayer ? rent.recipient() : rent.payer(), List.of()).stream()
+                .filter(line -> line.flow() == (isPayer ? StatementLine.Flow.PAID : StatementLine.Flow.RECEIVED))
+                .filter(line -> line.timeMillis() >= startMillisOf(month) - IN_ADVANCE.toMillis())
+                .filter(line -> line.amount() == rent.amount() || PaymentName.same(line.reference(), rent.name()))
+                .toList();
+        List<Tenancy> rents = alike.isEmpty() ? List.of() : rentsBetween.get();
         return alike.stream()
                 .filter(line -> rents.stream()
-                        .noneMatch(other -> other.amount() == line.amount()
-                                && PaymentName.same(other.name(), line.reference())
-                                && (line.timeMillis() < startMillis
-                                        || !other.isDueIn(month)
-                                        || !PaymentName.same(other.name(), rent.name()))))
+                        .noneMatch(other -> PaymentName.same(other.name(), line.reference())
+                                && (!PaymentName.same(other.name(), rent.name()) || isCounted(line, other, month))))
                 .findFirst();
     }
 
-    /** A landlord may not read a tenant's account. */
-    private List<Tenancy> rentsBetween(long payer, long recipient) {
-        return account == payer || Version1Forms.isInVersion1(client.verifier())
-                ? client.readNewest(new Query.OfAccount(payer))
-                        .join()
-                        .value()
-                        .map(found -> Tenancy.of(found, recipient))
-                        .orElse(List.of())
-                : client.readNewest(new Query.OfEntry<>(Sorts.TENANTS, account, payer))
-                        .join()
-                        .value()
-                        .orElse(List.of());
+    /** Whatever bears a rent's name goes to it, once it has begun. Version 1 counted only collections. */
+    private boolean isCounted(StatementLine line, Tenancy rent, long month) {
+        if (Version1Forms.isOfVersion1(line.position(), client.verifier())) {
+            return line.amount() == rent.amount() && line.timeMillis() < startMillisOf(month);
+        }
+        return rent.hasBegun() || line.timeMillis() >= startMillisOf(rent.nextMonth());
     }
 
-    private void readNewLines() {
+    private static long startMillisOf(long month) {
+        return Statement.Period.startOf(Months.named(month).atDay(1));
+    }
+
+    public synchronized void readNewLines() {
         Reading<Account> own = client.readNewest(new Query.OfAccount(account)).join();
         long newest = own.value().orElseThrow().lines().position();
         if (newest <= readPosition || own.block().timeMillis() < readMillis) {
@@ -101,7 +93,7 @@ public final class RentByHand {
     }
 
     /**
-     * The ledger counts a transfer as a rent only if it has both its amount and its name. At a month's end it may count one for a month that
+     * The ledger counts a transfer as a rent only if it has its name. At a month's end it may count one for a month that
      * is not the payer's.
      */
     public static Optional<Mandate.Monthly> mistakenFor(
@@ -113,7 +105,7 @@ public final class RentByHand {
     private static Optional<Mandate.Monthly> mistakenFor(
             Operation.Transfer paid, String reference, List<Mandate.Monthly> rents, long timeMillis, long meant) {
         Optional<Mandate.Monthly> counted = rents.stream()
-                .filter(rent -> rent.isFor(reference, paid.recipient(), paid.amount()))
+                .filter(rent -> rent.isFor(reference, paid.recipient(), rent.amount()))
                 .findFirst();
         if (counted.isPresent()) {
             return counted.filter(rent -> rent.firstDueAt(timeMillis).orElse(meant) != meant);

@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.claim.ClaimCode;
+
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
@@ -25,9 +27,7 @@ public final class Version1Forms {
      * gives the newest equal payment on the payer's proved statement, and fails if no node gives that statement.
      */
     public static Optional<StatementLine> paymentOf(Operation.PayRequest request, long payer, LedgerClient client) {
-        if (client.verifier()
-                .lineage()
-                .filter(known -> isAfterVersion1(request, known))
+        if (ClaimCode.in(request.madeSecond()).isPresent() || client.verifier() .lineage() .filter(known -> isAfterVersion1(request, known))
                 .isPresent()) {
             return Optional.empty();
         }
@@ -70,6 +70,14 @@ public final class Version1Forms {
 
     public static PaymentRun ifNeeded(PaymentRun run, Verifier verifier) {
         return isInVersion1(verifier) ? run.withoutReferences() : run;
+    }
+
+    /** For a position that the verifier has reached. */
+    static boolean isOfVersion1(long position, Verifier verifier) {
+        return verifier.lineage()
+                .filter(known -> known.genesis().roster().version() == Version.FIRST
+                        && known.changes().stream().noneMatch(change -> change.next().version() > Version.FIRST && change.lastBlock().header().position() < position))
+                .isPresent();
     }
 
     public static boolean isInVersion1(Verifier verifier) {

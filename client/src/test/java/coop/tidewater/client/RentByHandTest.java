@@ -26,7 +26,7 @@ class RentByHandTest {
         "America/Los_Angeles, 2027-02, rent, 300, true",
         "America/Los_Angeles, 2027-02, Deposit, 300, true",
         "UTC, 2027-01, January, 300, true",
-        "UTC, 2027-01, RENT, 150, true",
+        "UTC, 2027-01, RENT, 150, false",
         "UTC, 2027-01, Deposit, 600, false",
         "Pacific/Auckland, 2027-01, rent, 300, true",
         "Pacific/Auckland, 2027-02, rent, 300, false",

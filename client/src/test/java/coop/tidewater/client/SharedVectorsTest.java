@@ -1,5 +1,8 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimKey;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -201,7 +204,8 @@ class SharedVectorsTest {
             case "recover" -> new Operation.Recover(9, NewKey.forRotation(KEY, 9));
             case "collect" -> new Operation.Collect(9, "Rent", 7, 450);
             case "collect for a month" -> new Operation.Collect(9, "Rent", 7, 450, 684);
-            case "payFrom" -> new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000));
+            case "changeClaim" -> new Operation.ChangeClaim(7, ClaimChange.forgive(9, "Rent", ClaimKey.slotOf(684), 50));
+ case "payFrom" -> new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000));
             case "payRequest" -> new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "offerAccount" -> new Operation.OfferAccount(NewKey.forEnrolment(KEY), 86_400, OptionalLong.of(9));

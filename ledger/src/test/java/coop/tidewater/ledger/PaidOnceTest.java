@@ -230,7 +230,7 @@ class PaidOnceTest {
     }
 
     @Test
-    void aMonthCanBePaidWhileItIsThatMonthAnywhere() {
+    void aMonthCanBePaidOnceItHasBegunAnywhere() {
         grant("Rent", 30);
         passUntil("1970-01-31T23:59:59+14:00");
         assertThat(collect(FEBRUARY)).isEqualTo(Verdict.NOT_DUE);
@@ -241,7 +241,7 @@ class PaidOnceTest {
         assertThat(collect(FEBRUARY)).isEqualTo(Verdict.DONE);
 
         passUntil("1970-04-01T00:00-12:00");
-        assertThat(collect(FEBRUARY + 1)).isEqualTo(Verdict.NOT_DUE);
+        assertThat(collect(FEBRUARY + 1)).as("one that was missed").isEqualTo(Verdict.DONE);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package coop.tidewater.cli.user;
 
+import coop.tidewater.protocol.claim.ClaimChange;
+
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Access;
@@ -123,7 +125,8 @@ public final class AccessWords {
             case Motion.Pay(long recipient, long amount, String reference) ->
                 "pay " + unit.format(amount) + " to " + AccountName.of(recipient) + " for \""
                         + Words.harmless(reference) + "\"";
-            case Motion.Lapse _ -> "let its invitation lapse";
+            case Motion.OfClaim(ClaimChange change) -> ClaimWords.of(change, unit);
+ case Motion.Lapse _ -> "let its invitation lapse";
             case Motion.Halt _ -> "halt the account";
             case Motion.KeepOnly(PublicKey key) -> "keep only the key " + key;
             case Motion.Revoke(PublicKey key) -> "revoke the key " + key;

@@ -1,5 +1,7 @@
 package coop.tidewater.cli.user;
 
+import coop.tidewater.protocol.claim.ClaimChange;
+
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
 import coop.tidewater.protocol.Unit;
@@ -82,7 +84,8 @@ public final class Words {
             case Operation.PayRequest request -> of(request.transfer(), unit) + ", as requested";
             case Operation.PayFrom asked ->
                 of(asked.invoice().transfer(), unit) + ", from the treasury " + AccountName.of(asked.treasury());
-            case Operation.PayBatch batch ->
+            case Operation.ChangeClaim(long account, ClaimChange change) -> "has " + AccountName.of(account) + " " + ClaimWords.of(change, unit);
+ case Operation.PayBatch batch ->
                 "pays rows %d to %d of the run \"%s\""
                         .formatted(
                                 batch.index() * RunId.BATCH_ROWS + 1,

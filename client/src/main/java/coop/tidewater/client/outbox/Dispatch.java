@@ -1,5 +1,8 @@
 package coop.tidewater.client.outbox;
 
+import java.util.concurrent.CompletableFuture;
+import coop.tidewater.protocol.proof.Receipt;
+
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
@@ -17,8 +20,12 @@ import java.util.concurrent.CompletionException;
 record Dispatch(LedgerClient client, Action action) {
     /** A refusal proves nothing: the node may have passed the action on all the same. */
     Fate send() {
+        return await(client.submit(action));
+    }
+
+    Fate await(CompletableFuture<Receipt> submitted) {
         try {
-            return new Fate.Applied(client.submit(action).join());
+            return new Fate.Applied(submitted.join());
         } catch (CompletionException e) {
             if (e.getCause() instanceof ActionClosedException closed) {
                 return closed.standing() == Standing.EXPIRED ? new Fate.Lapsed() : recall();

@@ -160,7 +160,7 @@ public record Intention(
 
     private static boolean holds(Motion motion, Access access) {
         return switch (motion) {
-            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _ -> false;
+            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.OfClaim _ -> false;
             case Motion.Grant(Mandate granted) ->
                 access.mandate(granted.name())
                         .filter(found -> !found.held() && hasSameTerms(found, granted))

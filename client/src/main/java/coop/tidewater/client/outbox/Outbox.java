@@ -1,5 +1,12 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.client.Dues;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import coop.tidewater.protocol.access.Tenancy;
+
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -50,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class Outbox {
+    /** For more, one read of the whole list is quicker than one for each. */
+    private static final int FEW_TENANTS = 16;
+
     private final LedgerClient client;
     private final OutboxFolder folder;
     private volatile Progress kept;
@@ -137,6 +147,27 @@ public final class Outbox {
         }
     }
 
+    /** Told what became of each collection. */
+    public interface Collecting {
+        void applied(Sent sent);
+
+        /** It was not signed, or has no receipt. */
+        void failed(Operation.Collect rent, OutboxException why);
+    }
+
+    /**
+     * Makes any number of monthly payments, hundreds at a time. The ledger makes each once, so the folder keeps none of them, and after
+     * any failure it is safe to read what is due and call this again. It stops early if no node answers.
+     *
+     * @param isBesideRent as in {@link Intention}
+     */
+    public void collect(long account, SigningKey key, List<Operation.Collect> all, boolean isBesideRent, Collecting listener) throws IOException {
+        var member = new Member(folder.network(), account, key, reserveNumbers(account, key, all.size()), client.clock());
+        Map<Operation.Collect, OutboxException> doubts = isBesideRent ? Map.of() : doubtsOf(account, all);
+        doubts.forEach(listener::failed);
+        new Volley(client, member, listener).send(all.stream().filter(rent -> !doubts.containsKey(rent)).toList());
+    }
+
     /** Signs nothing. Gives an earlier action that has set what is asked for, if that still holds. */
     public Optional<Sent> takeUp(Intention intent) throws IOException {
         return doneAlready(pendingFor(intent), intent);
@@ -211,27 +242,40 @@ public final class Outbox {
     private Action sign(Intention intent) throws IOException {
         long number = reserveNumbers(intent.account(), intent.key(), 1);
         Operation asked =
-                intent.operation() instanceof Operation.PayRequest request ? request.transfer() : intent.operation();
+                intent.operation() instanceof Operation.PayRequest request && ClaimCode.in(request.madeSecond()).isEmpty() ? request.transfer() : intent.operation();
         if (asked instanceof Operation.Transfer transfer && !intent.isBesideRent()) {
             requireUnmistakable(intent.account(), transfer);
         }
         if (asked instanceof Operation.Collect rent && !intent.isBesideRent()) {
-            requireNotPaidByHand(intent.account(), rent);
+            doubtsOf(intent.account(), List.of(rent)).values().forEach(doubt -> {
+                throw doubt;
+            });
         }
         return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
                 .sign(Version1Forms.ifNeeded(operationFor(intent), client.verifier()));
     }
 
-    private void requireNotPaidByHand(long signer, Operation.Collect rent) {
-        long month = rent.month().orElseGet(() -> Months.at(client.clock().newestBlockMillis(), ZoneOffset.UTC));
+    /** Those of the collections that may have been paid by hand. */
+    private Map<Operation.Collect, OutboxException> doubtsOf(long signer, List<Operation.Collect> all) {
+        long present = Months.at(client.clock().newestBlockMillis(), ZoneOffset.UTC);
+        long firstMonth = all.stream().mapToLong(rent -> rent.month().orElse(present)).min().orElse(present);
         RentByHand known = paidByHand;
-        if (known == null || !known.isFor(signer, month)) {
-            known = new RentByHand(client, signer, month);
+        if (known == null || !known.isFor(signer, firstMonth)) {
+            known = new RentByHand(client, signer, firstMonth);
             paidByHand = known;
         }
-        known.lookalikeOf(rent).ifPresent(line -> {
-            throw new OutboxException(new OutboxException.LooksPaid(rent, line));
-        });
+        known.readNewLines();
+        Dues dues = Dues.ofAnyAge(client, signer);
+        var tenants = new HashMap<Long, List<Tenancy>>(all.size() > FEW_TENANTS && !Version1Forms.isInVersion1(client.verifier()) ? dues.tenants() : Map.of());
+        var doubts = new HashMap<Operation.Collect, OutboxException>();
+        for (Operation.Collect rent : all) {
+            Supplier<List<Tenancy>> between = () -> signer == rent.payer()
+                    ? dues.landlords().getOrDefault(rent.recipient(), List.of())
+                    : tenants.computeIfAbsent(rent.payer(), payer -> dues.with(payer).tenants().getOrDefault(payer, List.of()));
+            known.lookalikeOf(rent, rent.month().orElse(present), between)
+                    .ifPresent(line -> doubts.put(rent, new OutboxException(new OutboxException.LooksPaid(rent, line))));
+        }
+        return doubts;
     }
 
     private void requireUnmistakable(long payer, Operation.Transfer transfer) {
@@ -247,8 +291,7 @@ public final class Outbox {
 
     /** The ledger pays a request once, so one that is meant once more goes as a plain transfer. */
     private Operation operationFor(Intention intent) {
-        if (intent.again().isPresent() && intent.operation() instanceof Operation.PayRequest request) {
-            var entry = new Query.OfEntry<>(Sorts.REQUESTS, intent.account(), PaidRequests.markOf(request));
+        if (intent.again().isPresent() && intent.operation() instanceof Operation.PayRequest request && ClaimCode.in(request.madeSecond()).isEmpty()) { var entry = new Query.OfEntry<>(Sorts.REQUESTS, intent.account(), PaidRequests.markOf(request));
             var summary = new Query.OfEntry<>(Sorts.REQUESTS_SUMMARY, intent.account(), true);
             boolean wouldBeRefused = Version1Forms.isInVersion1(client.verifier())
                     || client.readNewest(entry).join().value().isPresent()

@@ -1,5 +1,9 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
+
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -13,7 +17,7 @@ import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Transfers, requests and monthly payments, and what a treasury may pay. A payment that has a name is made once. */
+/** Transfers, requests, claims and monthly payments, and what a treasury may pay. A payment that has a name is made once. */
 final class PaymentRules {
     /** For a requester whose clock is fast. Requests dated much later would, once forgotten, make all others seem too old. */
     private static final long MAX_POSTDATING_SECONDS = 3_600;
@@ -22,33 +26,64 @@ final class PaymentRules {
     private final Records records;
     private final RequestBook requests;
     private final PayRuns runs;
+    private final DebtBook.Opener debts;
     private final AccessRules accessRules;
     private final long timeMillis;
 
-    PaymentRules(Records records, RequestBook requests, AccessRules accessRules, PayRuns runs, long timeMillis) {
+    PaymentRules(Records records, RequestBook requests, DebtBook.Opener debts, PayRuns runs, long timeMillis) {
+ this.debts = debts;
         this.runs = runs;
         this.records = records;
         this.accounts = records.accounts();
         this.requests = requests;
-        this.accessRules = accessRules;
+        this.accessRules = debts.accessRules();
         this.timeMillis = timeMillis;
     }
 
     Verdict transfer(ActingAccount payer, Operation.Transfer transfer) {
-        if (payer.account().extended().isEmpty()) {
+        if (payer.account().extended().isEmpty() && (transfer.reference().isEmpty() || !debts.claims().mayHaveAny(transfer.recipient()))) {
             return move(payer.number(), transfer.recipient(), transfer.amount());
         }
-        RentBook rents = rentsOf(payer.number());
-        if (rents.access().board().areOfficers()) {
-            return Verdict.NO_MANDATE;
-        }
-        return rents.note(transfer.reference(), transfer.recipient(), transfer.amount())
-                ? move(payer.number(), transfer.recipient(), transfer.amount(), rents)
-                : Verdict.ALREADY_PAID;
+        DebtBook book = debts.of(payer.number());
+        return book.access().board().areOfficers() ? Verdict.NO_MANDATE : pay(payer.number(), book, transfer, false);
+    }
+
+    /** @param isOnlyForAClaim otherwise one that names no claim is an ordinary payment */
+    private Verdict pay(long payer, DebtBook book, Operation.Transfer transfer, boolean isOnlyForAClaim) {
+        Verdict verdict = book.pay(transfer.recipient(), transfer.reference(), transfer.amount());
+        return verdict == Verdict.DONE || (verdict == Verdict.NO_SUCH_CLAIM && !isOnlyForAClaim)
+                ? move(payer, transfer.recipient(), transfer.amount(), book)
+                : verdict;
     }
 
     Verdict payRequest(ActingAccount payer, Operation.PayRequest request) {
-        return once(payer.number(), request, () -> transfer(payer, request.transfer()));
+        ClaimCode code = ClaimCode.in(request.madeSecond()).orElse(null);
+        if (code == null) {
+            return once(payer.number(), request, () -> transfer(payer, request.transfer()));
+        }
+        if (accessOf(payer.number()).board().areOfficers()) {
+            return Verdict.NO_MANDATE;
+        }
+        return code.equals(new ClaimCode(payer.number(), 0))
+                ? pay(payer.number(), debts.of(payer.number()), request.transfer(), true)
+                : payByLink(payer.number(), request, code);
+    }
+
+    /** Without its secret, nobody learns whether there is such an invoice. */
+    private Verdict payByLink(long payer, Operation.PayRequest request, ClaimCode code) {
+        ClaimKey key = ClaimKey.of(code.debtor(), request.reference(), ClaimKey.INVOICE);
+        Claim invoice = debts.claims().find(request.recipient(), key).orElse(null);
+        if (invoice == null || invoice.secret() != code.secret() || invoice.consent() == Claim.Consent.DECLINED) {
+            return Verdict.NO_SUCH_CLAIM;
+        }
+        if (request.amount() > invoice.left()) {
+            return invoice.isOpen() ? Verdict.BEYOND_CLAIM : Verdict.ALREADY_PAID;
+        }
+        Verdict verdict = move(payer, request.recipient(), request.amount());
+        if (verdict == Verdict.DONE) {
+            debts.claims().put(request.recipient(), key, invoice.withPayment(request.amount()));
+        }
+        return verdict;
     }
 
     private Verdict once(long payer, Operation.PayRequest request, Supplier<Verdict> pay) {
@@ -82,7 +117,13 @@ final class PaymentRules {
         if (treasury.get().frozen() || consent.access().isLocked()) {
             return Verdict.PAYER_LOCKED;
         }
-        return once(asked.treasury(), asked.invoice(), () -> payIfCarried(asked, consent.access()));
+        // Officers agree on no code, so only the treasury's own debts can be told from what they agree on.
+        Optional<ClaimCode> code = ClaimCode.in(asked.invoice().madeSecond());
+        if (code.filter(given -> given.debtor() != asked.treasury()).isPresent()) {
+            return Verdict.NO_SUCH_CLAIM;
+        }
+        Operation.PayRequest dated = code.isPresent() ? asRequest(asked.invoice().transfer()) : asked.invoice();
+        return once(asked.treasury(), dated, () -> payIfCarried(asked, consent.access(), code.isPresent()));
     }
 
     /** The treasury's access once the signer has drawn on an allowance, or else voted. */
@@ -107,27 +148,24 @@ final class PaymentRules {
                 : accessRules.voterOf(signer).vote(asked.treasury(), asked.motion());
     }
 
-    private Verdict payIfCarried(Operation.PayFrom asked, Access access) {
+    private Verdict payIfCarried(Operation.PayFrom asked, Access access, boolean isOnlyForAClaim) {
         if (access.hasVoteFor(access.asMoved(asked.motion()))) {
             Verdict verdict = accessRules.store(asked.treasury(), access);
             return verdict == Verdict.DONE ? Verdict.APPROVED : verdict;
         }
-        Operation.PayRequest invoice = asked.invoice();
-        var rents = new RentBook(accounts.get(asked.treasury()).orElseThrow().withAccess(access), timeMillis);
-        Verdict verdict = rents.note(invoice.reference(), invoice.recipient(), invoice.amount())
-                ? move(asked.treasury(), invoice.recipient(), invoice.amount(), rents)
-                : Verdict.ALREADY_PAID;
+        DebtBook book = debts.of(asked.treasury(), access);
+        Verdict verdict = pay(asked.treasury(), book, asked.invoice().transfer(), isOnlyForAClaim);
         // The access does not grow, so this cannot fail.
-        return verdict == Verdict.DONE ? accessRules.store(asked.treasury(), rents.access()) : verdict;
+        return verdict == Verdict.DONE ? accessRules.store(asked.treasury(), book.access()) : verdict;
     }
 
-    /** It skips the rows whose request or month is paid already. A treasury pays nothing but what its officers have approved. */
+    /** It skips the rows whose request is paid already, or whose claim has less left. A treasury pays nothing but what its officers have approved. */
     Outcome payBatch(ActingAccount payer, Operation.PayBatch batch) {
-        RentBook rents = rentsOf(payer.number());
+        DebtBook book = debts.of(payer.number());
         long credits = batch.credits().orElse(Long.MAX_VALUE);
-        boolean isTreasury = rents.access().board().areOfficers();
+        boolean isTreasury = book.access().board().areOfficers();
         Optional<Mandate.ForRun> approval =
-                rents.access().approvalOf(batch.run()).filter(found -> isTreasury && credits <= found.credits());
+                book.access().approvalOf(batch.run()).filter(found -> isTreasury && credits <= found.credits());
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
@@ -140,30 +178,39 @@ final class PaymentRules {
                             && requests.find(payer.number(), asRequest(row))
                                     .filter(paid -> !paid.byRow())
                                     .isPresent())
-                    || !rents.note(isNamed ? row.reference() : batch.run().name(), row.recipient(), row.amount())) {
+                    || !fits(book, row, batch.run().name())) {
                 skipped.add(place);
             } else {
                 payable.add(row);
             }
         }
-        Verdict verdict = runs.pay(payer, batch, payable);
+        Verdict verdict = book.hasRoom() ? runs.pay(payer, batch, payable) : Verdict.OVER_BUDGET;
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);
         }
         payable.stream()
                 .filter(row -> !row.reference().isEmpty())
                 .forEach(row -> requests.note(payer.number(), asRequest(row), true));
-        store(payer.number(), rents);
+        book.save();
         approval.ifPresent(used -> accessRules.store(
                 payer.number(), accessOf(payer.number()).withMandate(used.name(), used.less(credits))));
         return Outcome.skipping(skipped);
+    }
+
+    /** A row without a reference can pay only a rent, so that wages read no tree. */
+    private static boolean fits(DebtBook book, Operation.Transfer row, String run) {
+        if (row.reference().isEmpty() && !book.hasRent(run, row.recipient())) {
+            return true;
+        }
+        Verdict verdict = book.pay(row.recipient(), row.reference().isEmpty() ? run : row.reference(), row.amount());
+        return verdict == Verdict.DONE || verdict == Verdict.NO_SUCH_CLAIM;
     }
 
     private Operation.PayRequest asRequest(Operation.Transfer row) {
         return new Operation.PayRequest(row.recipient(), row.amount(), row.reference(), timeMillis / 1000);
     }
 
-    /** Either side may send a standing payment, since all that the sender chooses is the day. */
+    /** Either side may send a standing payment, since all that the sender chooses is the day. It is for all that is left of its month. */
     Verdict collect(ActingAccount signer, Operation.Collect wanted) {
         Optional<Account> payer = accounts.get(wanted.payer());
         if (payer.isEmpty()) {
@@ -171,7 +218,7 @@ final class PaymentRules {
         }
         Access access = payer.get().accessAt(timeMillis);
         if (!(access.mandate(wanted.name()).orElse(null) instanceof Mandate.Monthly mandate)
-                || !mandate.isFor(wanted.name(), wanted.recipient(), wanted.amount())
+                || mandate.recipient() != wanted.recipient() || mandate.amount() < wanted.amount()
                 || (signer.number() != wanted.payer() && signer.number() != wanted.recipient())) {
             return Verdict.NO_MANDATE;
         }
@@ -182,38 +229,32 @@ final class PaymentRules {
             return Verdict.PAYER_LOCKED;
         }
         long month = wanted.month().orElseGet(() -> Months.at(timeMillis, ZoneOffset.UTC));
-        if (!mandate.isDueIn(month) || !Months.isOpen(month, timeMillis)) {
+        DebtBook book = debts.of(wanted.payer(), access);
+        ClaimKey key = ClaimKey.of(wanted.payer(), mandate.name(), ClaimKey.slotOf(month));
+        Claim owed = book.find(mandate.recipient(), mandate.name(), key).orElse(null);
+        if (owed == null) {
             return Verdict.NOT_DUE;
         }
-        RentBook rents = rentsOf(wanted.payer());
-        Verdict verdict = rents.note(mandate, month)
-                ? move(wanted.payer(), mandate.recipient(), mandate.amount(), rents)
-                : Verdict.ALREADY_PAID;
+        if (wanted.amount() != owed.left()) {
+            return wanted.amount() > owed.left() ? Verdict.BEYOND_CLAIM : Verdict.NO_MANDATE;
+        }
+        book.note(mandate.recipient(), key, owed.withPayment(owed.left()));
+        Verdict verdict = move(wanted.payer(), mandate.recipient(), owed.left(), book);
         if (verdict == Verdict.INSUFFICIENT_FUNDS && signer.number() != wanted.payer()) {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
             accounts.set(wanted.payer(), payer.get());
-            return Verdict.PAYER_SHORT;
+            // So it stays owed, even if the mandate ends in this month.
+ debts.claims().put(mandate.recipient(), key, owed);
+ return Verdict.PAYER_SHORT;
         }
         return verdict;
     }
 
-    private RentBook rentsOf(long payer) {
-        return new RentBook(accounts.get(payer).orElseThrow(), timeMillis);
-    }
-
-    private Verdict move(long payer, long recipient, long amount, RentBook rents) {
-        Verdict verdict = move(payer, recipient, amount);
+    private Verdict move(long payer, long recipient, long amount, DebtBook book) { Verdict verdict = book.hasRoom() ? move(payer, recipient, amount) : Verdict.OVER_BUDGET;
         if (verdict == Verdict.DONE) {
-            store(payer, rents);
+            book.save();
         }
         return verdict;
-    }
-
-    private void store(long payer, RentBook rents) {
-        if (rents.isChanged()) {
-            accounts.change(payer, paid -> paid.withCollected(rents.collected()));
-            accessRules.store(payer, rents.access());
-        }
     }
 
     private Verdict move(long payer, long recipient, long amount) {

@@ -1,5 +1,10 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.access.Months;
+
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -52,7 +57,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.Transfer transfer ->
                 transfer.reference().isEmpty()
                         ? List.of()
-                        : ofRents(signer, List.of(transfer)).toList();
+                        : ofNamed(signer, transfer).toList();
             case Operation.Publish post ->
                 rolesOf(signer).settle(post.space()) ? List.of() : List.of(moreRoles(signer));
             case Operation.PayRequest request -> ofPaying(signer, request);
@@ -62,8 +67,8 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         Stream.of(ofRun(signer, batch.run().name())),
                         Stream.concat(ofRows(signer, batch), ofRents(signer, batch.rows())));
             case Operation.Collect rent ->
-                ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount())))
-                        .toList();
+                all(ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount()))), ofAnyClaim(rent.recipient(), rent.payer(), rent.name()));
+            case Operation.ChangeClaim(long own, ClaimChange change) -> ofChange(own, change).toList();
             case Operation.Join(long space) -> ofMember(signer, signer, space, Sorts.LISTINGS);
             case Operation.Leave(long space) -> ofMember(signer, signer, space, Sorts.LISTINGS, Sorts.MODERATORS);
             case Operation.Invite(long space, long guest) -> ofMember(signer, guest, space, Sorts.LISTINGS);
@@ -102,12 +107,55 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         ofRequest(payer, request),
                         ofRun(payer, request.reference()),
                         at(Sorts.REQUESTS_SUMMARY, payer, true)),
-                ofRents(payer, List.of(request.transfer())));
+                ofNamed(ClaimCode.in(request.madeSecond()).map(ClaimCode::debtor).orElse(payer), request.transfer()));
+    }
+
+    private Stream<Touch> ofNamed(long debtor, Operation.Transfer payment) {
+        return Stream.concat(ofRents(debtor, List.of(payment)), ofAnyClaim(payment.recipient(), debtor, payment.reference()));
+    }
+
+    private Stream<Touch> ofChange(long own, ClaimChange change) {
+        long party = change.party();
+        return switch (change.deed()) {
+            case BILL -> Stream.concat(
+                    ofClaim(own, party, change.name()),
+                    Stream.of(from(Sorts.OFFERS, party, () -> ClaimKey.firstOf(own), ClaimRules.MAX_OFFERS)).filter(_ -> party != ClaimKey.ANYBODY));
+            case ACCEPT, DECLINE -> ofClaim(party, own, change.name());
+            case FORGIVE -> Stream.concat(ofClaim(own, party, change.name()), ofRents(party, List.of(new Operation.Transfer(own, 1))));
+            case REFUND -> Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
+        };
+    }
+
+    private Stream<Touch> ofAnyClaim(long creditor, long debtor, String name) {
+        return accounts.apply(creditor).filter(Account::isCreditor).isPresent() ? ofClaim(creditor, debtor, name) : Stream.empty();
+    }
+
+    private Stream<Touch> ofClaim(long creditor, long debtor, String name) {
+        Supplier<ClaimKey> creditors = () -> ClaimKey.of(debtor, name, 0);
+        Supplier<ClaimKey> debtors = () -> ClaimKey.of(creditor, name, 0);
+        Optional<Account> found = find(debtor);
+        if (found.isEmpty() && debtor != ClaimKey.ANYBODY) {
+            return Stream.empty();
+        }
+        return Stream.of(
+                        from(Sorts.CLAIMS, creditor, creditors, 1),
+                        from(Sorts.SETTLED, creditor, creditors, ClaimBook.SETTLED_SAMPLE),
+                        from(Sorts.DEBTS, debtor, debtors, 0),
+                        from(Sorts.OFFERS, debtor, debtors, 0))
+                .limit(found.flatMap(Account::tree).isPresent() && find(creditor).isPresent() ? 4 : 2);
+    }
+
+    private Optional<Account> find(long account) {
+        return account == ClaimKey.ANYBODY ? Optional.empty() : accounts.apply(account);
+    }
+
+    private static <K> Touch from(Sort<K, ?> sort, long owner, Supplier<K> key, int following) {
+        return new Touch(sort.owner(owner), () -> sort.keyBytes(key.get()), following);
     }
 
     private Stream<Touch> ofVote(long ward, Motion motion) {
         return switch (motion) {
-            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _ -> ofPending(ward);
+            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.OfClaim _ -> ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(Stream.of(at(Sorts.TENANTS, rent.recipient(), ward)), ofPending(ward));
             case Motion.Grant _ -> ofPending(ward);
@@ -146,15 +194,19 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return accessOf(account)
                 .flatMap(access -> Stream.concat(
                         Office.in(access).keySet().stream().map(trustee -> at(Sorts.WARDS, trustee, account)),
-                        access.monthlies().map(rent -> at(Sorts.TENANTS, rent.recipient(), account))));
+                        access.monthlies().flatMap(rent -> ofEnding(account, rent))));
+ }
+
+private Stream<Touch> ofEnding(long payer, Mandate.Monthly rent) {
+        return Stream.concat(
+                Stream.of(at(Sorts.TENANTS, rent.recipient(), payer)),
+                rent.isDueIn(Months.earliestAt(timeMillis) - 1) ? ofClaim(rent.recipient(), payer, rent.name()) : Stream.empty());
     }
 
     private Stream<Touch> ofRows(long payer, Operation.PayBatch batch) {
         return batch.rows().stream()
                 .filter(row -> !row.reference().isEmpty())
-                .map(row -> ofRequest(
-                        payer,
-                        new Operation.PayRequest(row.recipient(), row.amount(), row.reference(), timeMillis / 1000)));
+                .flatMap(row -> Stream.concat(Stream.of(ofRequest( payer, new Operation.PayRequest(row.recipient(), row.amount(), row.reference(), timeMillis / 1000))), ofAnyClaim(row.recipient(), payer, row.reference())));
     }
 
     @SafeVarargs
@@ -177,7 +229,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
     }
 
     private Stream<Access> accessOf(long account) {
-        return accounts.apply(account).flatMap(Account::extended).stream();
+        return find(account).flatMap(Account::extended).stream();
     }
 
     private Roles rolesOf(long account) {

@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
@@ -41,6 +44,7 @@ final class TreeConversion {
 
     private final Records records;
     private final Trees trees;
+ private final long month;
     private final long[] heldBytes;
     /** By the old prices. What is left of an account's old usage is for the spaces that it founded, which nothing else records. */
     private final long[] explainedBytes;
@@ -48,7 +52,8 @@ final class TreeConversion {
     /** By space, each member's number and role as one number. */
     private final List<LongStream.Builder> members;
 
-    TreeConversion(Records records) {
+    TreeConversion(Records records, long month) {
+ this.month = month;
         this.members = Stream.generate(LongStream::builder)
                 .limit(records.spaces().count())
                 .toList();
@@ -105,8 +110,9 @@ final class TreeConversion {
 
     @SuppressWarnings("EnumOrdinal") // It stays in this class.
     private void list(long number, Consumer<Account> seen) {
-        Account account = records.accounts().get(number).orElseThrow();
-        seen.accept(account);
+        Account old = records.accounts().get(number).orElseThrow();
+        seen.accept(old);
+        Account account = old.extended().map(access -> old.withAccess(withoutArrears(access))).orElse(old);
         Roles inRecord = Roles.NONE;
         for (Map.Entry<Long, Role> held : account.roles().bySpace().entrySet()) {
             Role role = held.getValue();
@@ -116,7 +122,7 @@ final class TreeConversion {
             members.get(Math.toIntExact(held.getKey())).add(number * ROLES.length + role.ordinal());
             hold(payer, Prices.of(role), role.isInSpace() ? OLD_ROLE_BYTES : OLD_INVITATION_BYTES);
         }
-        if (inRecord.hasMore()) {
+        if (inRecord.hasMore() || account.extended().isPresent()) {
             records.accounts().set(number, account.withRoles(inRecord));
         }
         trees.of(Sorts.ACCOUNTS, account.coop()).put(number, true);
@@ -124,6 +130,15 @@ final class TreeConversion {
             new AccessLists(trees).update(number, Optional.empty(), account);
             hold(number, Prices.of(access), Prices.of(access) / Prices.MEMORY_WEIGHT + OLD_ACCESS_SURCHARGE_BYTES);
         });
+    }
+
+    /** Under version 1 a missed month was paid by hand or not at all, and the ledger cannot know which. Two spellings of one rent go on together. */
+    private Access withoutArrears(Access access) {
+        return access.withMonthlies(rent -> rent.notBefore(access.monthlies()
+                .filter(twin -> twin.isFor(rent.name(), rent.recipient(), rent.amount()) && twin.nextMonth() == month + 1)
+                .mapToLong(Mandate.Monthly::nextMonth)
+                .findAny()
+                .orElse(month)));
     }
 
     /** A space at a time, and spaces side by side: in the order of the accounts, each of millions of roles would miss the cache. */

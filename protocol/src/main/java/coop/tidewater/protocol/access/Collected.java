@@ -26,7 +26,7 @@ public record Collected(long month, List<Integer> marks) {
         if (paidMonth != month) {
             return paidMonth < month;
         }
-        return covers(payment)
+        return covers(markOf(payment))
                 || marks.stream()
                         .anyMatch(mark -> mark < FOLDED
                                 && payer.monthlies()
@@ -35,20 +35,28 @@ public record Collected(long month, List<Integer> marks) {
     }
 
     public Collected with(Mandate.Monthly payment, long paidMonth) {
-        if (paidMonth < month || (paidMonth == month && covers(payment))) {
+        return with(payment.name(), payment.recipient(), paidMonth);
+    }
+
+    public Collected with(String name, long recipient, long paidMonth) {
+        int mark = foldedMarkOf(name, recipient);
+        if (paidMonth < month || (paidMonth == month && covers(mark))) {
             return this;
         }
         Stream<Integer> earlier = paidMonth == month ? marks.stream() : Stream.empty();
-        return new Collected(
-                paidMonth, Stream.concat(earlier, Stream.of(markOf(payment))).toList());
+        return new Collected(paidMonth, Stream.concat(earlier, Stream.of(mark)).toList());
     }
 
-    private boolean covers(Mandate.Monthly payment) {
-        return marks.size() == MAX_MARKS || marks.contains(markOf(payment));
+    private boolean covers(int mark) {
+        return marks.size() == MAX_MARKS || marks.contains(mark);
     }
 
     private static int markOf(Mandate.Monthly payment) {
-        return FOLDED | markOf(PaymentName.fold(payment.name()), payment.recipient());
+        return foldedMarkOf(payment.name(), payment.recipient());
+    }
+
+    private static int foldedMarkOf(String name, long recipient) {
+        return FOLDED | markOf(PaymentName.fold(name), recipient);
     }
 
     private static int markOf(String name, long recipient) {

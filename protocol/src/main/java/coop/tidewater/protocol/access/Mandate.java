@@ -93,9 +93,9 @@ public sealed interface Mandate {
     }
 
     /**
-     * A standing payment, which can be made once in each calendar month. A month that is missed is not made up.
+     * A standing payment, which can be made once in each calendar month. A month that is missed stays owed.
      *
-     * @param nextMonth the first month in which it can be made, as {@link Months} counts
+     * @param nextMonth the month after the last that is settled, as {@link Months} counts. What is owed for earlier ones is in claims
      */
     record Monthly(PublicKey key, String name, long recipient, long amount, long nextMonth, boolean held)
             implements Mandate {
@@ -129,8 +129,7 @@ public sealed interface Mandate {
             return Months.openAt(timeMillis).filter(this::isDueIn).findFirst();
         }
 
-        public Monthly paidFor(long month) {
-            return new Monthly(key, name, recipient, amount, month + 1, held);
+        public Monthly notBefore(long month) { return new Monthly(key, name, recipient, amount, Math.max(nextMonth, month), held);
         }
 
         /** What the owner grants with that key, so that a held mandate goes on. */

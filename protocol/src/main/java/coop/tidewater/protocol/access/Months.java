@@ -17,6 +17,8 @@ public final class Months {
     private static final ZoneOffset FURTHEST_WEST = ZoneOffset.ofHours(-12);
     private static final ZoneOffset FURTHEST_EAST = ZoneOffset.ofHours(14);
 
+    private static final int MAX_UNTOUCHED = 120;
+
     private Months() {}
 
     public static long at(long timeMillis, ZoneId zone) {
@@ -25,7 +27,20 @@ public final class Months {
 
     /** The one or two that have begun somewhere and not ended everywhere, the earlier first. */
     public static LongStream openAt(long timeMillis) {
-        return LongStream.rangeClosed(at(timeMillis, FURTHEST_WEST), at(timeMillis, FURTHEST_EAST));
+        return LongStream.rangeClosed(earliestAt(timeMillis), latestAt(timeMillis));
+    }
+
+    public static long earliestAt(long timeMillis) {
+        return at(timeMillis, FURTHEST_WEST);
+    }
+
+    public static long latestAt(long timeMillis) {
+        return at(timeMillis, FURTHEST_EAST);
+    }
+
+    /** Those that a rent owes from its next month through that one. A month that nobody has touched in ten years lapses, which bounds the work. */
+    public static LongStream owed(long nextMonth, long lastMonth) {
+        return LongStream.rangeClosed(Math.max(nextMonth, lastMonth + 1 - MAX_UNTOUCHED), lastMonth);
     }
 
     public static boolean isOpen(long month, long timeMillis) {

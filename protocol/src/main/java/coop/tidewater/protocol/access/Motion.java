@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.claim.ClaimChange;
+
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
@@ -16,7 +18,7 @@ public sealed interface Motion {
 
     /** Whether it changes only what may be paid, and not who decides. */
     static boolean isOfMandate(Motion motion) {
-        return motion instanceof Grant || motion instanceof Cancel || motion instanceof Pay;
+        return motion instanceof Grant || motion instanceof Cancel || motion instanceof Pay || motion instanceof OfClaim;
     }
 
     /** Whether both would have the same paid, however each spells it. */
@@ -28,7 +30,8 @@ public sealed interface Motion {
                 moved.recipient == asked.recipient
                         && moved.amount == asked.amount
                         && PaymentName.same(moved.reference, asked.reference);
-            default -> false;
+            case OfClaim(ClaimChange moved) when other instanceof OfClaim(ClaimChange asked) -> moved.hasTermsOf(asked);
+ default -> false;
         };
     }
 
@@ -49,7 +52,8 @@ public sealed interface Motion {
             case 6 -> new Cancel(Mandate.decodeName(in));
             case 7 -> LAPSE;
             case 8 -> new Pay(in.varint(), in.varint(), Mandate.decodeName(in));
-            default -> throw new MalformedException("there is no motion of kind " + kind);
+            case 9 -> new OfClaim(ClaimChange.decode(in));
+ default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
 
@@ -113,6 +117,14 @@ public sealed interface Motion {
         @Override
         public void encode(Encoder out) {
             out.octet(8).varint(recipient).varint(amount).text(reference);
+        }
+    }
+
+    /** What a treasury concedes of a claim. Like {@link Pay}, it is done by the action that carries it. */
+    record OfClaim(ClaimChange change) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            change.encode(out.octet(9));
         }
     }
 

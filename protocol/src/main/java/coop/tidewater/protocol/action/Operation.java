@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.action;
 
+import coop.tidewater.protocol.claim.ClaimChange;
+
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -158,6 +160,7 @@ public sealed interface Operation {
                 Expel.KIND,
                 PayRequest.KIND,
                 PayFrom.KIND,
+ ChangeClaim.KIND,
                 Collect.FOR_A_MONTH,
                 LegacyAttest.KIND,
                 Attest.KIND,
@@ -216,7 +219,8 @@ public sealed interface Operation {
      * A transfer that the payer makes once for each recipient, amount and {@linkplain PaymentName reference}. So it is safe to sign again,
      * on any device.
      *
-     * @param madeSecond when the request was made, by the ledger's clock; 0 if it does not say
+     * @param madeSecond when the request was made, by the ledger's clock; 0 if it does not say. With a {@link
+     *     coop.tidewater.protocol.claim.ClaimCode} there it pays a claim, as often as that has room for
      */
     record PayRequest(long recipient, long amount, String reference, long madeSecond) implements Operation {
         static final Kind KIND = new Kind(35, PayRequest::decode, Funding.PAYMENT, Retry.LASTS, Creates.NOTHING);
@@ -294,6 +298,30 @@ public sealed interface Operation {
         @Override
         public void encodeFields(Encoder out) {
             invoice.encodeFields(out.varint(treasury));
+        }
+    }
+
+    /**
+     * Bills, accepts, declines, forgives or refunds, for the signer's account or for a treasury that the signer is an officer of. What a
+     * treasury {@linkplain ClaimChange.Deed#concedes concedes} takes a quorum, and the approvals before get the verdict <em>approved</em>.
+     */
+    record ChangeClaim(long account, ClaimChange change) implements Operation {
+        static final Kind KIND = new Kind(100, in -> new ChangeClaim(in.varint(), ClaimChange.decode(in)), Funding.BUSINESS, Retry.SETS, Creates.NOTHING);
+
+        @Override
+        public Kind kind() {
+            return KIND;
+        }
+
+        /** Not the other party, whose feed nobody may fill. */
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.AnAccount(account);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            change.encode(out.varint(account));
         }
     }
 
@@ -413,6 +441,7 @@ public sealed interface Operation {
         public Vote {
             require(!(motion instanceof Motion.KeepOnly), "a vote for a key must prove possession of it");
             require(!(motion instanceof Motion.Pay), "an invoice is approved by paying it from the treasury");
+ require(!(motion instanceof Motion.OfClaim), "a change of a claim is approved by making it for the treasury");
         }
 
         @Override
@@ -457,7 +486,7 @@ public sealed interface Operation {
     }
 
     /**
-     * The payer or the recipient makes one month's {@linkplain Mandate.Monthly standing payment}. It repeats the mandate's terms,
+     * The payer or the recipient makes one month's {@linkplain Mandate.Monthly standing payment}. It names all that is left of that month,
      * so that its receipt alone proves what was paid.
      *
      * @param month as {@link coop.tidewater.protocol.access.Months} counts. Without one, it is that of the block in UTC

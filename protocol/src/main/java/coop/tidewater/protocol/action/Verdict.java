@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Whether the rules let an action do what it asked. A refused action uses up its number and changes nothing else, unless it is {@link #APPROVED}. */
+/** Whether the rules let an action do what it asked. A refused action uses up its number and changes nothing else, unless it is {@link #APPROVED} or {@link #PAYER_SHORT}. */
 public enum Verdict {
     DONE(0, "done"),
     NO_SUCH_ACCOUNT(1, "there is no such account"),
@@ -72,11 +72,15 @@ public enum Verdict {
     REQUEST_TOO_OLD(
             64,
             "the ledger cannot tell whether that request is paid, since it is old or has a run's name; see the statement"),
-    APPROVED(70, "the approval is counted, and the invoice is paid once enough officers have approved it"),
+    APPROVED(70, "the approval is counted, and it is done once enough officers have approved it"),
     OVER_CEILING(120, "the co-op would back more credit than the ceiling that the federation has voted for it"),
     ALREADY_TAKEN(80, "that account does not wait for its member"),
     KEYS_CHANGED(81, "the closed space's members or keys have changed since that was sealed; seal it again"),
-    WRONG_SEAL(82, "a closed space takes only sealed posts, and no other space takes them");
+    WRONG_SEAL(82, "a closed space takes only sealed posts, and no other space takes them"),
+    NO_SUCH_CLAIM(100, "there is no such open claim"),
+    CLAIM_EXISTS(101, "there is a claim of that name between the two already"),
+    BEYOND_CLAIM(102, "that is more than is left of the claim"),
+    TOO_MANY_CLAIMS(103, "that account has 64 of your invoices that it has neither paid nor accepted");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -47,7 +47,9 @@ public record Account(
     private static final int HAS_MORE_ROLES = 64;
     private static final int HAS_TREE = 128;
     private static final int HAS_CREDIT = 256;
-    private static final int ALL_FLAGS = 511;
+    private static final int CREDITOR = 512;
+    private static final int TRAITS = CREDITOR;
+    private static final int ALL_FLAGS = 1023;
 
     /**
      * The parts that an account may lack, and that then cost nothing. An ordinary transfer changes none.
@@ -55,6 +57,7 @@ public record Account(
      * @param extended empty if it has one key and nothing else
      * @param wards the accounts on which it may still back a motion as a guardian, so that the loss of its key can stop that motion
      * @param openedWith the {@linkplain #markOf mark} of the key that opened it, once another has been its first
+     * @param traits the flags that stand for no further bytes
      */
     public record Extras(
             Optional<Access> extended,
@@ -62,10 +65,9 @@ public record Account(
             Collected collected,
 
             OptionalLong openedWith,
-            Optional<TreeRoot> tree,
-            Optional<CreditLine> creditLine) {
+            Optional<TreeRoot> tree, Optional<CreditLine> creditLine, int traits) {
         static final Extras NONE = new Extras(
-                Optional.empty(), List.of(), Collected.NONE, OptionalLong.empty(), Optional.empty(), Optional.empty());
+                Optional.empty(), List.of(), Collected.NONE, OptionalLong.empty(), Optional.empty(), Optional.empty(), 0);
 
         private int flags() {
             return (extended.isPresent() ? EXTENDED : 0)
@@ -73,7 +75,7 @@ public record Account(
                     | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY)
                     | (openedWith.isPresent() ? HAS_CHANGED_KEY : 0)
                     | (tree.isPresent() ? HAS_TREE : 0)
-                    | (creditLine.isPresent() ? HAS_CREDIT : 0);
+                    | (creditLine.isPresent() ? HAS_CREDIT : 0) | traits;
         }
 
         private static Extras decode(
@@ -85,8 +87,7 @@ public record Account(
                             (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of(),
                             (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE,
                             openedWith,
-                            (flags & HAS_TREE) != 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
-                            creditLine);
+                            (flags & HAS_TREE) != 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(), creditLine, flags & TRAITS);
         }
 
         private void encode(Encoder out) {
@@ -181,15 +182,15 @@ public record Account(
         PublicKey first = access.keys().getFirst();
         OptionalLong openedWith =
                 first.equals(key) ? extras.openedWith : OptionalLong.of(extras.openedWith.orElse(markOf(key)));
-        return with(first, new Extras(kept, wards(), collected(), openedWith, tree(), creditLine()));
+        return with(first, new Extras(kept, wards(), collected(), openedWith, tree(), creditLine(), extras.traits));
     }
 
     public Account withWards(List<Long> newWards) {
-        return with(key, new Extras(extended(), newWards, collected(), extras.openedWith, tree(), creditLine()));
+        return with(key, new Extras(extended(), newWards, collected(), extras.openedWith, tree(), creditLine(), extras.traits));
     }
 
     public Account withCollected(Collected newCollected) {
-        return with(key, new Extras(extended(), wards(), newCollected, extras.openedWith, tree(), creditLine()));
+        return with(key, new Extras(extended(), wards(), newCollected, extras.openedWith, tree(), creditLine(), extras.traits));
     }
 
     @Override
@@ -198,7 +199,7 @@ public record Account(
     }
 
     public Account withTree(Optional<TreeRoot> root) {
-        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, root, creditLine()));
+        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, root, creditLine(), extras.traits));
     }
 
     public Optional<CreditLine> creditLine() {
@@ -206,7 +207,7 @@ public record Account(
     }
 
     public Account withCreditLine(Optional<CreditLine> line) {
-        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, tree(), line));
+        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, tree(), line, extras.traits));
     }
 
     public long creditLimit() {
@@ -225,6 +226,19 @@ public record Account(
 
     private static long backedBy(Optional<CreditLine> line) {
         return line.isEmpty() ? 0 : line.get().backed();
+    }
+
+    /** Whether it has ever had a claim on anybody. Only then is a payment to it held against its tree. */
+    public boolean isCreditor() {
+        return (extras.traits & CREDITOR) != 0;
+    }
+
+    public Account asCreditor() {
+        return withTraits(extras.traits | CREDITOR);
+    }
+
+    private Account withTraits(int traits) {
+        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, tree(), creditLine(), traits));
     }
 
     private Account with(PublicKey first, Extras newExtras) {

@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.tree;
 
+import java.util.function.Predicate;
+
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -35,6 +37,11 @@ public record Entries<K, V>(Sort<K, V> sort, OwnerTree tree) {
 
     /** All from that key on, until there are so many or their values have 256 KiB. */
     public Range<K, V> from(K first, int limit) {
+        return from(first, limit, _ -> true);
+    }
+
+    /** The same, up to the first key that is not wanted. */
+    public Range<K, V> from(K first, int limit, Predicate<K> isWanted) {
         var range = new BiPredicate<byte[], byte[]>() {
             final List<Map.Entry<K, V>> entries = new ArrayList<>();
             Optional<K> next = Optional.empty();
@@ -45,12 +52,16 @@ public record Entries<K, V>(Sort<K, V> sort, OwnerTree tree) {
                 if (Byte.toUnsignedInt(key[0]) != sort.tag()) {
                     return false;
                 }
+                K found = sort.keyOf(key);
+                if (!isWanted.test(found)) {
+                    return false;
+                }
                 if (entries.size() == limit || bytes >= ENOUGH_BYTES) {
-                    next = Optional.of(sort.keyOf(key));
+                    next = Optional.of(found);
                     return false;
                 }
                 bytes += value.length;
-                return entries.add(Map.entry(sort.keyOf(key), valueOf(value)));
+                return entries.add(Map.entry(found, valueOf(value)));
             }
         };
         tree.scan(sort.keyBytes(first), range);

@@ -1,5 +1,8 @@
 package coop.tidewater.protocol.tree;
 
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.crypto.Hash;
@@ -56,6 +59,18 @@ public final class Sorts {
     public static final Sort<Long, CreditLine> CREDIT_LINES =
             byNumber(25, Owner.Kind.ACCOUNT, CreditLine::decode, CreditLine::encode);
 
+    /** The open claims that the account has on others. */
+    public static final Sort<ClaimKey, Claim> CLAIMS = ofClaims(32);
+
+    /** The open claims on it that it has agreed to. */
+    public static final Sort<ClaimKey, Claim> DEBTS = ofClaims(33);
+
+    /** The other invoices to it. They lie apart, so that no stranger can bury its debts under them. */
+    public static final Sort<ClaimKey, Claim> OFFERS = ofClaims(34);
+
+    /** Its invoices, and the refunds to it, that have ended. They stop a repeat. */
+    public static final Sort<ClaimKey, Claim> SETTLED = ofClaims(35);
+
     /** By account. Moderators and admins are among them. */
     public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
     /** By account, with the admins. */
@@ -72,8 +87,7 @@ public final class Sorts {
 
     private static final List<Sort<?, ?>> ALL = List.of(
             MORE_ROLES,
-            TENANTS,
-            WARDS,
+            TENANTS, CLAIMS, DEBTS, OFFERS, SETTLED, WARDS,
             RUNS,
             REQUESTS_SUMMARY,
             REQUESTS,
@@ -92,6 +106,10 @@ public final class Sorts {
                 .filter(sort -> sort.tag() == tag)
                 .findFirst()
                 .orElseThrow(() -> new MalformedException("there is no sort of entry with the tag " + tag));
+    }
+
+    private static Sort<ClaimKey, Claim> ofClaims(int tag) {
+        return new Sort<>(tag, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), new Format<>(Claim::decode, Claim::encode));
     }
 
     private static <V> Sort<Long, V> byNumber(

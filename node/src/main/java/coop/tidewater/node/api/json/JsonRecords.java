@@ -1,5 +1,9 @@
 package coop.tidewater.node.api.json;
 
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import java.time.LocalDate;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
@@ -78,15 +82,28 @@ final class JsonRecords {
         };
     }
 
-    /** Of a list by account. */
+    /** Of a list by account, or of claims. */
     private static ObjectNode range(Entries.Range<?, ?> range) {
         return Json.object()
-                .put(
-                        "next",
-                        range.next()
-                                .map(account -> AccountName.of((Long) account))
-                                .orElse(null))
-                .set("entries", Json.array(range.entries(), entry -> entry((Long) entry.getKey(), entry.getValue())));
+                .put("next", range.next().map(next -> next instanceof ClaimKey key ? Json.hex(key::encode) : AccountName.of((Long) next)).orElse(null))
+                .set("entries", Json.array(range.entries(), entry -> entry.getKey() instanceof ClaimKey key
+                        ? claim(key, (Claim) entry.getValue())
+                        : entry((Long) entry.getKey(), entry.getValue())));
+    }
+
+    private static ObjectNode claim(ClaimKey key, Claim claim) {
+        return Json.object()
+                .put("account", key.party() == ClaimKey.ANYBODY ? null : AccountName.of(key.party()))
+                .put("kind", key.kindName())
+                .put("name", claim.name())
+                .put("month", key.isOfRent() ? Months.named(key.month()).toString() : null)
+                .put("amount", claim.amount())
+                .put("paid", claim.paid())
+                .put("forgiven", claim.forgiven())
+                .put("left", claim.left())
+                .put("consent", Json.slug(claim.consent()))
+                .put("day", LocalDate.ofEpochDay(claim.day()).toString())
+                .put("secret", claim.secret());
     }
 
     private static ObjectNode entry(long account, Object value) {

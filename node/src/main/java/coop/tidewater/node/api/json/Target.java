@@ -1,5 +1,8 @@
 package coop.tidewater.node.api.json;
 
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.client.AccountName;
@@ -56,7 +59,14 @@ public final class Target {
     }
 
     private Request list(Sort<Long, ?> sort, long owner) {
-        long from = text("from").isEmpty() ? 0 : account(text("from"));
+        return list(sort, owner, text("from").isEmpty() ? 0 : account(text("from")));
+    }
+
+    private Request claims(Sort<ClaimKey, Claim> sort, long owner) {
+        return list(sort, owner, text("from").isEmpty() ? ClaimKey.firstOf(ClaimKey.ANYBODY) : Decoder.whole(HexFormat.of().parseHex(text("from")), ClaimKey::decode));
+    }
+
+    private <K> Request list(Sort<K, ?> sort, long owner, K from) {
         return read(new Query.OfEntries<>(
                 sort, owner, from, Math.clamp(parameter("limit", JSON_ENTRIES), 0, Integer.MAX_VALUE)));
     }
@@ -93,6 +103,10 @@ public final class Target {
                     case "spaces/*/moderators" -> list(Sorts.MODERATORS, number(name));
                     case "spaces/*/listings" -> list(Sorts.LISTINGS, number(name));
                     case "accounts/*/tenants" -> list(Sorts.TENANTS, account(name));
+                    case "accounts/*/claims" -> claims(Sorts.CLAIMS, account(name));
+                    case "accounts/*/debts" -> claims(Sorts.DEBTS, account(name));
+                    case "accounts/*/offers" -> claims(Sorts.OFFERS, account(name));
+                    case "accounts/*/settled" -> claims(Sorts.SETTLED, account(name));
                     case "accounts/*/wards" -> list(Sorts.WARDS, account(name));
                     case "governance" -> read(new Query.OfGovernance());
                     case "receipts/*" -> new Request.FetchReceipt(Hash.fromHex(name));

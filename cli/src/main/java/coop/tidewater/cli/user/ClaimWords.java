@@ -1,0 +1,52 @@
+package coop.tidewater.cli.user;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.client.Due;
+import java.time.LocalDate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.Unit;
+
+/** Says in plain words what is owed. */
+public final class ClaimWords {
+    private ClaimWords() {}
+
+    static String of(ClaimChange change, Unit unit) {
+        String party = partyOf(change.party());
+        String amount = unit.format(change.amount());
+        String what = nameOf(change.name(), change.key());
+        return switch (change.deed()) {
+            case BILL -> "bill %s %s, as %s".formatted(party, amount, what);
+            case ACCEPT, DECLINE -> "%s %s from %s, for %s".formatted(Words.of(change.deed()), what, party, amount);
+            case FORGIVE -> "forgive %s %s in all of %s".formatted(party, amount, what);
+            case REFUND -> "owe %s %s in all, as %s".formatted(party, amount, what);
+        };
+    }
+
+    /** It names the other party. */
+    public static String of(Due due, Unit unit) {
+        Claim claim = due.claim();
+        return partyOf(due.key().party()) + ", " + nameOf(claim.name(), due.key()) + ": "
+                + (claim.isOpen() ? unit.format(claim.left()) + " left of " : unit.format(claim.paid()) + " paid of ")
+                + unit.format(claim.amount())
+                + (claim.forgiven() > 0 ? ", " + unit.format(claim.forgiven()) + " forgiven" : "")
+                + (claim.isOpen() ? ", due " : ", ended ")
+                + LocalDate.ofEpochDay(claim.day())
+                + switch (claim.consent()) {
+                    case OFFERED -> due.key().isOfRent() ? ", held" : claim.isOpen() ? ", not accepted" : "";
+                    case ACCEPTED -> "";
+                    case DECLINED -> ", declined";
+                };
+    }
+
+    public static String partyOf(long party) {
+        return party == ClaimKey.ANYBODY ? "anybody" : AccountName.of(party);
+    }
+
+    private static String nameOf(String name, ClaimKey key) {
+        String quoted = "\"" + Words.harmless(name) + "\"";
+        return key.isOfRent() ? quoted + " for " + Months.named(key.month()) : "the " + key.kindName() + " " + quoted;
+    }
+}

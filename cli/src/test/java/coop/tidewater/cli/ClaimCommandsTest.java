@@ -1,0 +1,76 @@
+package coop.tidewater.cli;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import coop.tidewater.cli.user.Wallet;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Invoices and arrears, by the command, at nodes that show each account only to its own. */
+@Timeout(300)
+class ClaimCommandsTest {
+    @Test
+    void billsCollectsAndForgives(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            paysAnInvoiceOnceInAll(network);
+            refunds(network);
+            keepsArrears(network);
+        }
+    }
+
+    private static void paysAnInvoiceOnceInAll(SmallNetwork network) throws IOException {
+        String bill = "claim invoice alice No.7 50 --due 2026-01-31 --as bob";
+        String link = network.succeeds(bill).lines().toList().getLast();
+        assertThat(network.succeeds(bill)).contains("there already", link);
+        assertThat(network.fails("claim pay bob No.7 --as alice")).contains("say how much");
+        assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 0");
+        network.succeeds("claim accept bob no.7 50 --as alice");
+        network.succeeds("link pay " + link + " 20 --as carol");
+        assertThat(network.succeeds("claim arrears bob")).contains("0-98, the invoice \"No.7\": 30 credits left of 50");
+        assertThat(network.succeeds("claim list alice")).contains("Owed by it: 1, with 30 credits left");
+
+        var outsider = new Wallet(network.folder.resolve("carol"));
+        outsider.save(network.wallet().network());
+        outsider.link(network.wallet().key("carol"), 2);
+        var terminal = new Terminal(network.folder);
+        assertThat(terminal.fails("carol", "claim list 1-95")).doesNotContain("No.7");
+        assertThat(terminal.succeeds("carol", "link show " + link)).contains("Only its two parties");
+
+        assertThat(network.fails("link pay " + link + " 50 --as alice")).contains("more than is left");
+        network.succeeds("claim pay bob No.7 --as alice");
+        assertThat(network.fails("link pay " + link + " 30 --as carol")).contains("paid already");
+        assertThat(network.succeeds("link show " + link)).contains("Nothing is left");
+        assertThat(network.fails(bill)).contains("50 credits paid", "another name");
+    }
+
+    private static void refunds(SmallNetwork network) {
+        network.succeeds("claim refund alice No.7 30 --as bob");
+        network.succeeds("claim pay alice No.7 --as bob");
+        assertThat(network.fails("claim pay alice No.7 --as bob")).contains("no such open claim");
+        assertThat(network.succeeds("balance alice")).contains("has 1,000 credits");
+    }
+
+    private static void keepsArrears(SmallNetwork network) throws IOException {
+        for (String name : List.of("Rent", "Gas", "Water", "Heat", "Shed")) {
+            network.succeeds("mandate monthly " + name + " bob 100 --as alice");
+        }
+        network.succeeds("mandate monthly Rent bob 2000 --as carol");
+        network.succeeds("pay bob 40 --reference rent --as alice");
+        assertThat(network.fails("mandate collect --as bob")).contains("5 of 6 payments are made, for 460 credits", "the payer has too few");
+
+        network.skipToNextMonth();
+        network.succeeds("claim arrears bob --out @arrears.csv");
+        assertThat(Files.readAllLines(network.folder.resolve("arrears.csv"))).hasSize(1 + 5 + 2);
+        for (int later = 0; later < 2; later++) {
+            network.succeeds("claim forgive carol Rent 1900 --as bob --month " + YearMonth.now(ZoneOffset.UTC).plusMonths(later));
+        }
+        assertThat(network.succeeds("mandate collect --as bob")).contains("7 of 7 payments are made, for 700 credits");
+        assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 0");
+    }
+}

@@ -1,0 +1,45 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
+import java.time.LocalDate;
+import coop.tidewater.protocol.action.Operation;
+import java.util.Optional;
+import coop.tidewater.protocol.access.Tenancy;
+
+/**
+ * One claim, with both of its parties.
+ *
+ * @param debtor or {@link ClaimKey#ANYBODY}
+ * @param key as it lies in the tree that was read
+ * @param mandate the monthly payment of a rent, unless that has ended
+ */
+public record Due(long creditor, long debtor, ClaimKey key, Claim claim, Optional<Tenancy> mandate) {
+    /** What either party sends to have a rent paid under its mandate, if that covers it. */
+    public Optional<Operation.Collect> collection() {
+        return mandate.filter(rent -> claim.left() <= rent.amount())
+                .map(rent -> new Operation.Collect(debtor, rent.name(), creditor, claim.left(), key.month()));
+    }
+
+    /** What the debtor sends to pay so much of it. A rent's oldest month is paid first. */
+    public Operation.PayRequest payment(long amount) {
+        return new Operation.PayRequest(creditor, amount, claim.name(), code().asMade());
+    }
+
+    /** What the creditor sends to forgive all that is left. */
+    public Operation.ChangeClaim forgiveness() {
+        return new Operation.ChangeClaim(creditor, ClaimChange.forgive(debtor, claim.name(), key.slot(), claim.amount() - claim.paid()));
+    }
+
+    /** An invoice's {@linkplain SharedLink.PaymentRequest link} has it. */
+    public ClaimCode code() {
+        return new ClaimCode(debtor, claim.secret());
+    }
+
+    /** Whether the debtor has agreed to it, and its day is past. */
+    public boolean isInArrearsOn(LocalDate today) {
+        return claim.isOpen() && claim.consent() == Claim.Consent.ACCEPTED && claim.day() < today.toEpochDay();
+    }
+}

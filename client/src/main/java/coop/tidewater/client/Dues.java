@@ -1,0 +1,205 @@
+package coop.tidewater.client;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.state.Account;
+import java.util.function.BiConsumer;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import java.util.stream.Collectors;
+import coop.tidewater.protocol.tree.Entries;
+import java.util.HashMap;
+import java.util.List;
+import coop.tidewater.protocol.access.Mandate;
+import java.util.Map;
+import coop.tidewater.protocol.access.Months;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import coop.tidewater.protocol.proof.Query;
+import java.util.Set;
+import coop.tidewater.protocol.tree.Sort;
+import java.util.SortedMap;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import coop.tidewater.protocol.access.Tenancy;
+import java.util.TreeMap;
+import java.time.ZoneId;
+
+/**
+ * What an account is owed and what it owes, proved complete: its claims, and the months of rent that have none yet. It blocks.
+ *
+ * {@snippet :
+ * List<Due> owed = Dues.of(client, landlord).owedTo();
+ * outbox.collect(landlord, key, owed.stream().flatMap(due -> due.collection().stream()).toList(), false, listener);
+ * }
+ */
+public final class Dues {
+    /** One party seldom has more. */
+    private static final int FEW_ENTRIES = 32;
+
+    public interface Reader {
+        <T> Reading<T> read(Query<T> query);
+    }
+
+    private final Reader reader;
+    private final Verifier verifier;
+    private final long account;
+    private final OptionalLong party;
+
+    private Dues(Reader reader, Verifier verifier, long account, OptionalLong party) {
+        this.reader = reader;
+        this.verifier = verifier;
+        this.account = account;
+        this.party = party;
+    }
+
+    public static Dues of(LedgerClient client, long account) {
+        return of(client, account, false);
+    }
+
+    /** If no node proves a current answer, it goes by the newest. */
+    public static Dues ofAnyAge(LedgerClient client, long account) {
+        return of(client, account, true);
+    }
+
+    private static Dues of(LedgerClient client, long account, boolean mayBeOld) {
+        Reader reader = new Reader() {
+            @Override
+            public <T> Reading<T> read(Query<T> query) {
+                return (mayBeOld ? client.readNewest(query) : client.read(query)).join();
+            }
+        };
+        return of(reader, client.verifier(), account);
+    }
+
+    /** For a caller that has a policy of its own for old answers. */
+    public static Dues of(Reader reader, Verifier verifier, long account) {
+        return new Dues(reader, verifier, account, OptionalLong.empty());
+    }
+
+    /** Only those with that account, or with {@link ClaimKey#ANYBODY}. */
+    public Dues with(long other) {
+        return new Dues(reader, verifier, account, OptionalLong.of(other));
+    }
+
+    /** By debtor, with the invoices that are not yet accepted. Rents run through the month that it is on this device. */
+    public List<Due> owedTo() {
+        return steadily(Sorts.CLAIMS, this::tenants);
+    }
+
+    /** By creditor. */
+    public List<Due> owedBy() {
+        return steadily(Sorts.DEBTS, this::landlords);
+    }
+
+    /** The invoices to it that it has not accepted. Anybody can send one. */
+    public List<Due> offered() {
+        return steadily(Sorts.OFFERS, Map::of);
+    }
+
+    /** Its invoices, and the refunds to it, that ended in the last 400 days, and perhaps older ones. */
+    public List<Due> settled() {
+        return steadily(Sorts.SETTLED, Map::of);
+    }
+
+    /** The monthly payments to the account, by payer. */
+    public Map<Long, List<Tenancy>> tenants() {
+        var all = new HashMap<Long, List<Tenancy>>();
+        if (party.isEmpty()) {
+            forEach(Sorts.TENANTS, 0L, _ -> true, all::put);
+        } else if (party.getAsLong() != ClaimKey.ANYBODY) {
+            long payer = party.getAsLong();
+            Optional<List<Tenancy>> rents = isInVersion1()
+                    ? reader.read(new Query.OfAccount(payer)).value().map(found -> Tenancy.of(found, account))
+                    : reader.read(new Query.OfEntry<>(Sorts.TENANTS, account, payer)).value();
+            rents.filter(found -> !found.isEmpty()).ifPresent(found -> all.put(payer, found));
+        }
+        return all;
+    }
+
+    /** Its own monthly payments, by recipient. */
+    public Map<Long, List<Tenancy>> landlords() {
+        Reading<Account> own = reader.read(new Query.OfAccount(account));
+        var all = new HashMap<Long, List<Tenancy>>();
+        own.value().ifPresent(found -> {
+            Access access = found.accessAt(own.block().timeMillis());
+            access.monthlies()
+                    .map(Mandate.Monthly::recipient)
+                    .filter(this::isMeant)
+                    .forEach(recipient -> all.put(recipient, Tenancy.of(found.withAccess(access), recipient)));
+        });
+        return all;
+    }
+
+    /** The rents and the claims are read at different blocks. They fit together for each party whose rents are the same before and after. */
+    private List<Due> steadily(Sort<ClaimKey, Claim> sort, Supplier<Map<Long, List<Tenancy>>> readRents) {
+        long month = Months.at(reader.read(new Query.OfAccount(account)).block().timeMillis(), ZoneId.systemDefault());
+        var all = new TreeMap<ClaimKey, Due>();
+        Map<Long, List<Tenancy>> rents = readRents.get();
+        for (Predicate<Long> isWanted = _ -> true; ; ) {
+            Map<Long, List<Tenancy>> before = rents;
+            SortedMap<ClaimKey, Due> dues = read(sort, before, month);
+            Map<Long, List<Tenancy>> after = readRents.get();
+            Set<Long> unsteady = Stream.concat(before.keySet().stream(), after.keySet().stream())
+                    .filter(isWanted.and(other -> !Objects.equals(before.get(other), after.get(other))))
+                    .collect(Collectors.toSet());
+            Predicate<Long> isKept = isWanted.and(other -> !unsteady.contains(other));
+            dues.keySet().removeIf(key -> !isKept.test(key.party()));
+            all.putAll(dues);
+            if (unsteady.isEmpty()) {
+                return List.copyOf(all.values());
+            }
+            isWanted = unsteady::contains;
+            rents = after;
+        }
+    }
+
+    private SortedMap<ClaimKey, Due> read(Sort<ClaimKey, Claim> sort, Map<Long, List<Tenancy>> rents, long month) {
+        var claims = new HashMap<ClaimKey, Claim>();
+        var mandates = new HashMap<ClaimKey, Tenancy>();
+        rents.forEach((other, own) -> own.forEach(rent -> {
+            ClaimKey named = ClaimKey.of(other, rent.name(), 0);
+            mandates.put(named, rent);
+            // One that is held may be a thief's. It shows this month, as one that its payer has yet to agree to.
+            Months.owed(rent.held() ? Math.max(month, rent.nextMonth()) : rent.nextMonth(), month)
+                    .forEach(owed -> claims.put(
+                            named.withSlot(ClaimKey.slotOf(owed)),
+                            Claim.ofRent(rent.name(), rent.amount(), owed).withConsent(rent.held() ? Claim.Consent.OFFERED : Claim.Consent.ACCEPTED)));
+        }));
+        if (!isInVersion1()) {
+            forEach(sort, ClaimKey.firstOf(party.orElse(ClaimKey.ANYBODY)), key -> isMeant(key.party()), claims::put);
+        }
+        boolean isCreditor = sort.equals(Sorts.CLAIMS) || sort.equals(Sorts.SETTLED);
+        var dues = new TreeMap<ClaimKey, Due>();
+        claims.forEach((key, claim) -> dues.put(key, new Due(
+                isCreditor ? account : key.party(),
+                isCreditor ? key.party() : account,
+                key,
+                claim,
+                Optional.ofNullable(mandates.get(key.withSlot(0))).filter(_ -> key.isOfRent()))));
+        return dues;
+    }
+
+    private <K, V> void forEach(Sort<K, V> sort, K first, Predicate<K> isWanted, BiConsumer<K, V> visitor) {
+        int limit = party.isPresent() ? FEW_ENTRIES : Query.OfEntries.MAX_LIMIT;
+        for (Optional<K> next = Optional.of(first); next.isPresent(); ) {
+            Optional<Entries.Range<K, V>> part = reader.read(new Query.OfEntries<>(sort, account, next.get(), limit)).value();
+            part.stream()
+                    .flatMap(range -> range.entries().stream())
+                    .filter(entry -> isWanted.test(entry.getKey()))
+                    .forEach(entry -> visitor.accept(entry.getKey(), entry.getValue()));
+            next = part.flatMap(Entries.Range::next).filter(isWanted);
+        }
+    }
+
+    private boolean isMeant(long other) {
+        return party.orElse(other) == other;
+    }
+
+    /** It has no claims, and shows any account. */
+    private boolean isInVersion1() {
+        return Version1Forms.isInVersion1(verifier);
+    }
+}

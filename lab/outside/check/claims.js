@@ -1,0 +1,127 @@
+// Invoices, months of rent and refunds, as docs/MONEY.md and docs/PROTOCOL.md, "Claims", give them.
+import { fromHex, sha256 } from '../protocol/encoding.js';
+import { folded, openMonths } from './names.js';
+
+export const CLAIM_VERDICTS = { 100: 'no such claim', 101: 'claim exists', 102: 'beyond claim', 103: 'too many claims' };
+const [INVOICE, REFUND, FIRST_MONTH] = [0, 1, 2];
+const [OFFERED, ACCEPTED, DECLINED] = [0, 1, 2];
+const DAY_MILLIS = 86_400_000;
+
+export const leftOf = ({ amount, paid, forgiven }) => amount - paid - forgiven;
+export const codeIn = (made) => made >= 2 ** 52 && { debtor: (made % 2 ** 32) - 1, secret: Math.floor(made / 2 ** 32) % 2 ** 20 };
+const isOpen = (claim) => leftOf(claim) > 0 && claim.consent !== DECLINED;
+const nameOf = ({ creditor, debtor, name }) => [creditor, debtor, folded(name)].join();
+
+export class Claims {
+  /** By parties and name, and then by slot. */
+  #written = new Map();
+  #mandateOf;
+  #settleMonth;
+
+  /** The first gives the monthly payment of a debtor, a creditor and a name. The second is told of each month that is paid or forgiven. */
+  constructor(mandateOf, settleMonth) {
+    [this.#mandateOf, this.#settleMonth] = [mandateOf, settleMonth];
+  }
+
+  /** As one of an account's lists must have them. */
+  shown(list, account) {
+    const isListed = ({ creditor, debtor, consent }) => (list === 'claims' ? creditor === account : debtor === account && (consent === ACCEPTED) === (list === 'debts'));
+    return this.#allOpen().filter(isListed).map(({ creditor, debtor, slot, name, amount, paid, forgiven, consent, day, secret }) =>
+      [list === 'claims' ? debtor : creditor, slot, name, amount, paid, forgiven, consent, day, secret].join()).sort();
+  }
+
+  /** The open ones, with the months that nobody has touched, in the order in which they are paid. */
+  open(named, time) {
+    const [mandate, months] = [this.#mandateOf(named), openMonths(time)];
+    const untouched = mandate ? this.#monthsOf(named.debtor, mandate, mandate.isHeld ? months[0] : 0, months.at(-1)) : [];
+    return [...this.#slots(named).values(), ...untouched].filter(isOpen).sort((one, other) => one.slot - other.slot);
+  }
+
+  month(named, month, time) {
+    return this.open(named, time).find(({ slot }) => slot === FIRST_MONTH + month);
+  }
+
+  /** What stands against a payment under that name, and what it does to the claims. */
+  payment(named, amount, time, isRentPaid) {
+    const open = this.open(named, time);
+    const months = open.filter(({ slot }) => slot >= FIRST_MONTH);
+    const hasMandate = this.#mandateOf(named) !== undefined;
+    const owed = hasMandate || months.length > 0 ? months : open;
+    const isPaid = owed.length === 0 && (hasMandate ? isRentPaid : [...this.#slots(named).values()].some(({ consent }) => consent !== DECLINED));
+    return this.#paying(owed, amount, isPaid);
+  }
+
+  paymentByLink(named, secret, amount) {
+    const found = [this.#slots(named).get(INVOICE)].filter((invoice) => invoice?.secret === secret && invoice.consent !== DECLINED);
+    return this.#paying(found.filter(isOpen), amount, found.some((invoice) => !isOpen(invoice)));
+  }
+
+  #paying(owed, amount, isPaid) {
+    return {
+      isUnclaimed: owed.length === 0 && !isPaid,
+      objections: { 'already paid': isPaid, 'beyond claim': owed.length > 0 && amount > owed.reduce((sum, claim) => sum + leftOf(claim), 0) },
+      effect: () => owed.reduce((rest, claim) => {
+        const part = Math.min(rest, leftOf(claim));
+        if (part > 0) this.write({ ...claim, paid: claim.paid + part });
+        return rest - part;
+      }, amount),
+    };
+  }
+
+  change(own, { deed, party, name, slot, amount, dueDay }, actionId, time) {
+    const [asCreditor, asDebtor] = [{ creditor: own, debtor: party, name }, { creditor: party, debtor: own, name }];
+    const today = Math.floor(time / DAY_MILLIS);
+    const writing = (objections, claim) => ({ objections, effect: () => claim && this.write(claim) });
+    if (deed === 'bill') {
+      const offers = this.#allOpen().filter(({ creditor, debtor, consent }) => creditor === own && debtor === party && consent === OFFERED);
+      const secret = 1 + (parseInt(sha256(fromHex(actionId)).slice(0, 8), 16) % (2 ** 20 - 1));
+      return writing(
+        { 'claim exists': this.#slots(asCreditor).has(INVOICE), 'too many claims': party >= 0 && offers.length >= 64, 'unfit change': party === own },
+        { ...asCreditor, slot, amount, paid: 0, forgiven: 0, consent: OFFERED, day: dueDay || today, secret },
+      );
+    }
+    if (deed === 'forgive') {
+      const claim = this.open(asCreditor, time).find((each) => each.slot === slot);
+      return writing({ 'no such claim': !claim, 'beyond claim': amount > claim?.amount - claim?.paid, 'unfit change': amount < claim?.forgiven }, claim && { ...claim, forgiven: amount });
+    }
+    const known = this.#slots(asDebtor).get(slot);
+    if (deed === 'refund') {
+      const invoice = this.#slots(asCreditor).get(INVOICE);
+      return writing(
+        { 'no such claim': !invoice, 'beyond claim': amount > invoice?.paid, 'claim exists': known?.amount >= amount },
+        { paid: 0, forgiven: 0, ...known, ...asDebtor, name: invoice?.name ?? name, slot: REFUND, amount, consent: ACCEPTED, day: today, secret: 0 },
+      );
+    }
+    const consent = deed === 'accept' ? ACCEPTED : DECLINED;
+    return writing({ 'no such claim': !(known?.amount === amount && isOpen(known) && [OFFERED, consent].includes(known.consent)) }, known && { ...known, consent });
+  }
+
+  write(claim) {
+    this.#slots(claim).set(claim.slot, claim);
+    if (claim.slot < FIRST_MONTH || isOpen(claim)) return;
+    const mandate = this.#mandateOf(claim);
+    // The recorder holds no mandate over the turn of a month.
+    if (mandate) this.accrue(claim.debtor, mandate, claim.slot - FIRST_MONTH);
+    this.#slots(claim).delete(claim.slot);
+    this.#settleMonth(claim, claim.slot - FIRST_MONTH);
+  }
+
+  accrue(debtor, mandate, lastMonth) {
+    this.#monthsOf(debtor, mandate, 0, lastMonth).forEach((claim) => this.write(claim));
+  }
+
+  #monthsOf(debtor, { recipient: creditor, name, amount, nextMonth }, firstMonth, lastMonth) {
+    const first = Math.max(firstMonth, nextMonth, lastMonth - 119);
+    return Array.from({ length: Math.max(0, lastMonth + 1 - first) }, (_, index) => first + index)
+      .map((month) => ({ creditor, debtor, name, slot: FIRST_MONTH + month, amount, paid: 0, forgiven: 0, consent: ACCEPTED, day: Date.UTC(1970, month) / DAY_MILLIS, secret: 0 }))
+      .filter((claim) => !this.#slots(claim).has(claim.slot));
+  }
+
+  #slots(named) {
+    return this.#written.get(nameOf(named)) ?? this.#written.set(nameOf(named), new Map()).get(nameOf(named));
+  }
+
+  #allOpen() {
+    return [...this.#written.values()].flatMap((slots) => [...slots.values()]).filter(isOpen);
+  }
+}

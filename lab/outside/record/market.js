@@ -1,0 +1,58 @@
+// A seller and two customers, who bill, pay, collect, forgive and refund all at once, so the order decides.
+import { monthOf } from '../check/names.js';
+import { batchesOf, motions, operations } from '../protocol/actions.js';
+
+const ROUNDS = 5;
+const [PRICE, RENT, CREDITS] = [6, 8, 22];
+const MAX_OFFERS = 64;
+const ANYBODY = -1;
+
+export class Market {
+  #courier;
+  #crowd;
+  #random;
+  #bank;
+  #hasFlooded = false;
+
+  constructor(courier, crowd, random, bank) {
+    [this.#courier, this.#crowd, this.#random, this.#bank] = [courier, crowd, random, bank];
+  }
+
+  async trade() {
+    const members = await Promise.all([0, 1, 2].map(() => this.#crowd.enrol()));
+    if (members.includes(null)) return;
+    const [seller, buyer, friend] = members;
+    const race = (deeds) => Promise.all(deeds.map(([member, deed]) => this.#courier.perform(member, deed)));
+    const selling = (deed, name, amount, slot, party = buyer.account) => [seller, operations.changeClaim(seller.account, deed, party, name, amount, slot)];
+    const answering = (deed, name) => [buyer, operations.changeClaim(buyer.account, deed, seller.account, name, PRICE)];
+    const month = monthOf(Date.now());
+    await race([
+      ...[buyer, friend].map(({ account }) => [this.#bank, operations.transfer(account, CREDITS)]),
+      ...['No. 1', 'no.1', 'No. 2', 'No. 3'].map((name) => selling('bill', name, PRICE)), selling('bill', 'Open', PRICE, 0, ANYBODY),
+      [buyer, operations.vote(buyer.account, motions.grantMonthly(buyer.keys.key, 'Stall', seller.account, RENT, month))],
+    ]);
+    const { claims } = await this.#courier.read('claims', seller.account);
+    const secretOf = (name) => Number(claims.find((claim) => claim.includes(name))?.split(',').at(-1) ?? 0);
+    const paying = (member, amount, name, debtor = buyer.account, secret = secretOf(name)) => [member, operations.payRequest(seller.account, amount, name, 2 ** 52 + secret * 2 ** 32 + debtor + 1)];
+    const collecting = (amount) => [seller, operations.collectMonth(buyer.account, 'stall', seller.account, amount, month)];
+    await race([
+      paying(buyer, 4, 'No. 2'), paying(friend, 4, 'No. 2'), paying(friend, 1, 'No. 2', buyer.account, 0), answering('accept', 'No. 3'), answering('decline', 'No. 3'),
+      ...(this.#hasFlooded ? [] : Array.from({ length: MAX_OFFERS + 1 }, (_, count) => selling('bill', `Junk ${count}`, 1, 0, friend.account))),
+    ]);
+    this.#hasFlooded = true;
+    const isTreasury = this.#random.chance(0.3);
+    if (isTreasury) await race([[seller, operations.vote(seller.account, motions.appoint([buyer, friend], 2, 0))]]);
+    const conceding = (...terms) => (isTreasury ? members : [seller]).map((member) => [member, selling(...terms)[1]]);
+    const deeds = [
+      [paying(buyer, PRICE, 'Open', ANYBODY), paying(friend, PRICE, 'Open', ANYBODY)], [paying(buyer, 2, 'No. 1', buyer.account, 0), [buyer, operations.transfer(seller.account, 3, 'NO. 1')]],
+      [[buyer, operations.transfer(seller.account, RENT / 2, 'Stall')], collecting(RENT)], [collecting(RENT / 2)], [[buyer, operations.transfer(friend.account, CREDITS / 2)], collecting(RENT)],
+      [[buyer, batchesOf('bills', [[seller.account, 2, 'No. 2'], [seller.account, 5, 'Stall']])[0]]], [[buyer, operations.vote(buyer.account, motions.cancel('Stall'))]], [answering('accept', 'No. 1')],
+      conceding('forgive', 'No. 1', 2), conceding('forgive', 'Stall', RENT / 2, month + 2), conceding('refund', 'No. 2', 3), conceding('refund', 'No. 2', 5),
+      isTreasury ? [buyer, friend].map((officer) => [officer, operations.payFrom(seller.account, buyer.account, 2, 'No. 2')]) : [[seller, operations.transfer(buyer.account, 2, 'No. 2')]],
+    ];
+    for (let round = 0; round < ROUNDS; round++) {
+      await race([0, 1, 2].flatMap(() => this.#random.pick(deeds)));
+      await Promise.all([['claims', seller], ['debts', buyer], ['offers', buyer], ['debts', seller], ['accounts', buyer]].map(([list, { account }]) => this.#courier.read(list, account)));
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import java.util.List;
+import coop.tidewater.protocol.access.Mandate;
+import java.util.Map;
+import coop.tidewater.protocol.access.Months;
+import java.util.Optional;
+import coop.tidewater.protocol.tree.Sorts;
+
+/** The one place where a claim is written, so that both parties' trees agree with each other and with what is charged. Keys are the creditor's. */
+final class ClaimBook {
+    /** So many of a creditor's settled claims are looked at for each new one. */
+    static final int SETTLED_SAMPLE = 4;
+
+    private static final int SETTLED_KEPT_DAYS = 400;
+
+    /** An invoice, a refund and a century of rent. */
+    private static final int MAX_OF_ONE_NAME = 1_202;
+
+    private final Records.Array<Account> accounts;
+    private final Trees trees;
+    private final Meter meter;
+    private final long timeMillis;
+
+    ClaimBook(Records records, Trees trees, Meter meter, long timeMillis) {
+        this.accounts = records.accounts();
+        this.trees = trees;
+        this.meter = meter;
+        this.timeMillis = timeMillis;
+    }
+
+    boolean mayHaveAny(long creditor) {
+        return accounts.get(creditor).filter(Account::isCreditor).isPresent();
+    }
+
+    /** Open or settled. */
+    Optional<Claim> find(long creditor, ClaimKey key) {
+        if (!mayHaveAny(creditor)) {
+            return Optional.empty();
+        }
+        Optional<Claim> open = trees.of(Sorts.CLAIMS, creditor).get(key);
+        return open.isPresent() || key.isOfRent() ? open : trees.of(Sorts.SETTLED, creditor).get(key);
+    }
+
+    /** The open ones with that key's party and name. */
+    List<Map.Entry<ClaimKey, Claim>> named(long creditor, ClaimKey key) {
+        return mayHaveAny(creditor)
+                ? trees.of(Sorts.CLAIMS, creditor).from(key.withSlot(0), MAX_OF_ONE_NAME, key::hasNameOf).entries()
+                : List.of();
+    }
+
+    int countOffers(long creditor, long debtor, int most) {
+        return trees.of(Sorts.OFFERS, debtor).from(ClaimKey.firstOf(creditor), most, key -> key.party() == creditor).entries().size();
+    }
+
+    
+    boolean hasRoom(long holder, long bytes) {
+        return meter.limitsOf(accounts.get(holder).orElseThrow()).allow(bytes);
+    }
+
+    /** Writes down a month of rent, unless it is there or its debtor has no room. */
+    void keepOwed(long creditor, ClaimKey key, Claim month) {
+        // Version 1 let a rent name an account that did not exist.
+        if (trees.hasAccount(creditor) && find(creditor, key).isEmpty() && hasRoom(key.party(), Prices.of(month))) {
+            put(creditor, key, month);
+        }
+    }
+
+    /** The caller has seen to the room. */
+    void put(long creditor, ClaimKey key, Claim claim) {
+        Optional<Claim> before = find(creditor, key);
+        // A mandate's next month is what stops a rent's repeat.
+        boolean isKept = claim.isOpen() || !key.isOfRent();
+        before.ifPresent(old -> list(creditor, key, old, false));
+        if (isKept) {
+            accounts.change(creditor, Account::asCreditor);
+            list(creditor, key, claim.isOpen() ? claim : claim.endedOn(Claim.dayAt(timeMillis)), true);
+        }
+        if (isKept && !claim.isOpen()) {
+            forgetOldOnesAfter(creditor, key);
+        }
+    }
+
+    /** Writes down the months that a rent owes through that one, where they have no claim yet. */
+    void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
+        Months.owed(rent.nextMonth(), lastMonth).forEach(month -> keepOwed(rent.recipient(), ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month)), Claim.ofRent(rent.name(), rent.amount(), month)));
+    }
+
+    /** Whoever brought a claim about answers for its room: the creditor for an invoice, and the debtor for a rent or a refund. */
+    private void list(long creditor, ClaimKey key, Claim claim, boolean isThere) {
+        Optional<Claim> value = Optional.of(claim).filter(_ -> isThere);
+        trees.of(claim.isOpen() ? Sorts.CLAIMS : Sorts.SETTLED, creditor).set(key, value);
+        if (claim.isOpen() && key.party() != ClaimKey.ANYBODY) {
+            trees.of(claim.consent() == Claim.Consent.ACCEPTED ? Sorts.DEBTS : Sorts.OFFERS, key.party()).set(key.withParty(creditor), value);
+        }
+        meter.hold(key.slot() == ClaimKey.INVOICE ? creditor : key.party(), (isThere ? 1 : -1) * Prices.of(claim));
+    }
+
+    private void forgetOldOnesAfter(long creditor, ClaimKey key) {
+        trees.of(Sorts.SETTLED, creditor).from(key, SETTLED_SAMPLE + 1).entries().stream()
+                .filter(old -> old.getValue().day() + SETTLED_KEPT_DAYS < Claim.dayAt(timeMillis))
+                .forEach(old -> list(creditor, old.getKey(), old.getValue(), false));
+    }
+}

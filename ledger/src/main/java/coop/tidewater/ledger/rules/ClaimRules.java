@@ -1,0 +1,159 @@
+package coop.tidewater.ledger.rules;
+
+import java.util.function.Function;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
+import java.util.function.Consumer;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.access.Motion;
+import java.util.Optional;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.access.Voter;
+
+/** Making and ending claims (docs/MONEY.md). None of it moves a credit: {@link PaymentRules} pays them. */
+final class ClaimRules {
+    /** From one creditor to one debtor. */
+    static final int MAX_OFFERS = 64;
+
+    private final Records.Array<Account> accounts;
+    private final ClaimBook claims;
+    private final DebtBook.Opener debts;
+    private final AccessRules accessRules;
+    private final long timeMillis;
+
+    /** What a change would come to. Officers vote only on one that could be made. */
+    private record Plan(Verdict verdict, Runnable effect) {
+        static Plan refused(Verdict verdict) {
+            return new Plan(verdict, () -> {});
+        }
+    }
+
+    ClaimRules(DebtBook.Opener debts) {
+        this.accounts = debts.records().accounts();
+        this.claims = debts.claims();
+        this.debts = debts;
+        this.accessRules = debts.accessRules();
+        this.timeMillis = debts.timeMillis();
+    }
+
+    Verdict change(ActingAccount signer, long number, ClaimChange change) {
+        Account account = accounts.get(number).orElse(null);
+        if (account == null || (change.party() != ClaimKey.ANYBODY && accounts.get(change.party()).isEmpty())) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        Access access = account.accessAt(timeMillis);
+        boolean isOfficer = access.board().areOfficers() && access.board().placeOf(signer.number()) >= 0;
+        if (signer.number() != number && !isOfficer) {
+            return Verdict.NO_VOTE;
+        }
+        if (account.frozen() || access.isLocked()) {
+            return Verdict.PAYER_LOCKED;
+        }
+        Plan plan = plan(number, change, signer.actionId());
+        Verdict verdict = plan.verdict == Verdict.DONE && access.board().areOfficers() && change.deed().concedes()
+                ? vote(signer, number, new Motion.OfClaim(change))
+                : plan.verdict;
+        if (verdict == Verdict.DONE) {
+            plan.effect.run();
+        }
+        return verdict;
+    }
+
+    private Verdict vote(ActingAccount officer, long treasury, Motion motion) {
+        Voter.Result result = accessRules.voterOf(officer).vote(treasury, motion);
+        Access voted = result.access();
+        Verdict verdict = result.verdict() == Verdict.DONE ? accessRules.store(treasury, voted) : result.verdict();
+        return verdict == Verdict.DONE && voted.hasVoteFor(voted.asMoved(motion)) ? Verdict.APPROVED : verdict;
+    }
+
+    private Plan plan(long own, ClaimChange change, Hash actionId) {
+        return switch (change.deed()) {
+            case BILL -> bill(own, change, ClaimCode.secretOf(actionId));
+            case ACCEPT -> answer(own, change, Claim.Consent.ACCEPTED);
+            case DECLINE -> answer(own, change, Claim.Consent.DECLINED);
+            case FORGIVE -> forgive(own, change);
+            case REFUND -> refund(own, change);
+        };
+    }
+
+    private Plan bill(long creditor, ClaimChange bill, int secret) {
+        if (bill.party() == creditor) {
+            return Plan.refused(Verdict.UNFIT_CHANGE);
+        }
+        if (claims.find(creditor, bill.key()).isPresent()) {
+            return Plan.refused(Verdict.CLAIM_EXISTS);
+        }
+        if (bill.party() != ClaimKey.ANYBODY && claims.countOffers(creditor, bill.party(), MAX_OFFERS) == MAX_OFFERS) {
+            return Plan.refused(Verdict.TOO_MANY_CLAIMS);
+        }
+        long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
+        var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
+        return claims.hasRoom(creditor, Prices.of(invoice)) ? putting(creditor, bill.key(), invoice) : Plan.refused(Verdict.OVER_BUDGET);
+    }
+
+    /** What is accepted stays owed. */
+    private Plan answer(long debtor, ClaimChange answer, Claim.Consent consent) {
+        ClaimKey key = answer.key().withParty(debtor);
+        return claims.find(answer.party(), key)
+                .filter(invoice -> invoice.amount() == answer.amount())
+                .filter(invoice -> invoice.isOpen() && (invoice.consent() == Claim.Consent.OFFERED || invoice.consent() == consent))
+                .map(invoice -> putting(answer.party(), key, invoice.withConsent(consent)))
+                .orElseGet(() -> Plan.refused(Verdict.NO_SUCH_CLAIM));
+    }
+
+    private Plan forgive(long creditor, ClaimChange change) {
+        ClaimKey key = change.key();
+        if (key.party() == ClaimKey.ANYBODY) {
+            return forgive(claims.find(creditor, key).filter(Claim::isOpen), change.amount(), rest -> putting(creditor, key, rest));
+        }
+        DebtBook book = debts.of(key.party());
+        return key.party() == creditor
+                ? Plan.refused(Verdict.UNFIT_CHANGE)
+                : forgive(book.find(creditor, change.name(), key), change.amount(), rest -> {
+                    book.note(creditor, key, rest);
+                    return book.hasRoom() ? new Plan(Verdict.DONE, book::save) : Plan.refused(Verdict.OVER_BUDGET);
+                });
+    }
+
+    private static Plan forgive(Optional<Claim> found, long inAll, Function<Claim, Plan> write) {
+        if (found.isEmpty()) {
+            return Plan.refused(Verdict.NO_SUCH_CLAIM);
+        }
+        Claim claim = found.get();
+        if (inAll > claim.amount() - claim.paid()) {
+            return Plan.refused(Verdict.BEYOND_CLAIM);
+        }
+        return inAll < claim.forgiven() ? Plan.refused(Verdict.UNFIT_CHANGE) : write.apply(claim.withForgiven(inAll));
+    }
+
+    /** An invoice has one refund, which can be raised. */
+    private Plan refund(long seller, ClaimChange refund) {
+        Optional<Claim> invoice = claims.find(seller, refund.key().withSlot(ClaimKey.INVOICE));
+        if (invoice.isEmpty() || refund.amount() > invoice.get().paid()) {
+            return Plan.refused(invoice.isEmpty() ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
+        }
+        ClaimKey key = refund.key().withParty(seller);
+        Optional<Claim> before = claims.find(refund.party(), key);
+        if (before.filter(earlier -> earlier.amount() >= refund.amount()).isPresent()) {
+            return Plan.refused(Verdict.CLAIM_EXISTS);
+        }
+        var owed = new Claim(
+                invoice.get().name(),
+                refund.amount(),
+                before.map(Claim::paid).orElse(0L),
+                before.map(Claim::forgiven).orElse(0L),
+                Claim.Consent.ACCEPTED,
+                Claim.dayAt(timeMillis),
+                0);
+        return claims.hasRoom(seller, Prices.of(owed)) ? putting(refund.party(), key, owed) : Plan.refused(Verdict.OVER_BUDGET);
+    }
+
+    private Plan putting(long creditor, ClaimKey key, Claim claim) {
+        return new Plan(Verdict.DONE, () -> claims.put(creditor, key, claim));
+    }
+}

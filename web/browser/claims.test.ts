@@ -1,0 +1,92 @@
+/** Invoices, arrears and refunds, as both sides see them. */
+import { expect } from "@playwright/test";
+import { changeClaim, Dues } from "../src/index.ts";
+import type { Person } from "./person.ts";
+import { test } from "./town.ts";
+
+const listOf = (person: Person, name: string) => person.page.getByRole("list", { name, exact: true });
+const openFirstOf = (person: Person, name: string) => listOf(person, name).getByText("What you can do").first().click();
+
+async function agree(person: Person): Promise<void> {
+  await person.confirm();
+  await person.saved();
+}
+
+test("an invoice is paid in parts by two payers, never beyond its amount, and refunded", async ({ town }) => {
+  const [ann, ben, baker] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  const [anns, bens, bakers] = [await ann.phone(), await ben.phone(), await baker.phone()];
+  await bakers.unfold("Send an invoice");
+  await bakers.submit(
+    { "Who owes it": ann.number, "Its name or its number": "No. 7", "Its amount": "50", "Due on": "2026-01-31" },
+    "Review the invoice",
+  );
+  await agree(bakers);
+  await openFirstOf(bakers, "Owed to you");
+  const link = await bakers.link("The invoice's link");
+
+  await anns.unfold("Invoices to you (1)");
+  await openFirstOf(anns, "Asked of you");
+  await anns.look("asked");
+  await anns.press("Accept it");
+  await agree(anns);
+  await openFirstOf(anns, "You owe");
+  await anns.press("Pay it");
+  await expect(anns.dialog).toContainText("50 credits");
+
+  await bens.paste(link);
+  await bens.submit({ "How much you pay": "20" }, "Review");
+  await agree(bens);
+  await expect(bakers.card("Invoices and arrears")).toContainText("30 credits in arrears");
+  await bakers.look("owed");
+  await anns.confirm();
+  await expect(anns.log).toContainText(/Refused.*more than is left/);
+  await anns.press("Close");
+  await anns.submit({ "How much you pay": "30" }, "Pay it");
+  await agree(anns);
+  await anns.paste(link);
+  await expect(anns.page.getByText("Nothing is left to pay.")).toBeVisible();
+
+  await bakers.unfold("Your invoices that have ended");
+  await openFirstOf(bakers, "Ended");
+  await bakers.submit({ "The refund, in all": "10" }, "Refund it");
+  await agree(bakers);
+  await openFirstOf(bakers, "You owe");
+  await bakers.press("Pay it");
+  await agree(bakers);
+  await expect(bakers.balance).toHaveText("1,040 credits");
+});
+
+test("one tap collects every rent, of a half-paid one the rest, and what bounces stays owed until officers forgive it", async ({
+  town,
+}) => {
+  const [ann, ben, landlord] = [await town.enrol(), await town.enrol(10n), await town.enrol(0n)];
+  await landlord.names([ann, ben], 0n);
+  for (const name of ["Rent", "Gas", "Water", "Heat", "Shed"]) await ann.rentsFrom(landlord, name, 100n);
+  await ben.rentsFrom(landlord, "Rent", 100n);
+  const anns = await ann.phone();
+  await anns.submit({ "To account": landlord.number, Credits: "40", Reference: "rent" }, "Review");
+  await expect(anns.dialog).toContainText("Then 60 credits is left");
+  await agree(anns);
+  await town.network.settle();
+
+  const office = await landlord.phone();
+  await office.press("Collect all that is due");
+  await expect(office.dialog).toContainText("Collect 560 credits, in 6 payments?");
+  await office.confirm();
+  await expect(office.dialog.getByRole("alert")).toContainText(/5 of 6 are paid.*It bounced/);
+  await office.look("collected");
+  await expect(office.balance).toHaveText("500 credits");
+
+  await ben.votes({ kind: "cancel", name: "Rent" });
+  const [owed] = await new Dues(ben.client, ben.account).owedBy();
+  expect(owed).toMatchObject({ kind: "rent", left: 100n, mandate: undefined });
+  await ben.act(
+    changeClaim(landlord.account, "forgive", { party: ben.account, name: "Rent", slot: owed?.slot, amount: 100n }),
+  );
+  await anns.open("Keys");
+  await anns.submit({ "Of which account": landlord.number }, "Show it");
+  await expect(listOf(anns, "Owed to you")).toContainText("100 credits left");
+  await anns.press("Agree");
+  await agree(anns);
+  await expect(listOf(anns, "Owed to you")).toBeHidden();
+});

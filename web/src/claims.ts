@@ -1,0 +1,86 @@
+/** Invoices, months of rent and refunds, as the ledger holds and changes them (PROTOCOL.md, "Claims"). */
+import { hash } from "./crypto.ts";
+import { foldName } from "./payment-name.ts";
+import { Name } from "./run-id.ts";
+import { KeyNumber } from "./tree.ts";
+import { choice, type Decoded, fixed, mapped, plusOne, record, text, varint, where, whole } from "./wire.ts";
+
+const LAST_DAY = 2_932_896n;
+const MAX_INVOICE_NAME_BYTES = 64;
+const MAX_PARTY = 2n ** 31n - 2n;
+const LEAST_CODE = 1n << 52n;
+
+export const [INVOICE, REFUND] = [0n, 1n];
+/** Tells a month of rent from an invoice and a refund of the same name. */
+export const slotOf = (month: bigint) => month + 2n;
+
+/** `day` counts from 1970: when it is due or, once it has ended, when that was. An invoice is not owed until it is accepted. */
+export const Claim = record({
+  name: Name,
+  amount: varint,
+  paid: varint,
+  forgiven: varint,
+  consent: choice(["offered", "accepted", "declined"]),
+  day: varint,
+  secret: varint,
+});
+export type Claim = Decoded<typeof Claim>;
+
+const Party = mapped<bigint, bigint | undefined>(
+  KeyNumber,
+  (wire) => (wire === 0n ? undefined : wire - 1n),
+  (party) => (party === undefined ? 0n : whole(party) + 1n),
+);
+/** An invoice without a `party` is for whoever has its link. */
+export const ClaimKey = record({ party: Party, mark: fixed(8), slot: KeyNumber });
+export type ClaimKey = Decoded<typeof ClaimKey>;
+
+export const claimKey = (party: bigint | undefined, name: string, slot = INVOICE): ClaimKey => ({
+  party,
+  mark: hash(text.encode(foldName(name))).slice(0, 8),
+  slot,
+});
+
+/** `amount` is the claim's, or how much of it is forgiven in all. So no change does more if it is repeated. */
+export const ClaimChange = where(
+  where(
+    record({
+      deed: choice(["bill", "accept", "decline", "forgive", "refund"]),
+      party: plusOne,
+      name: Name,
+      slot: varint,
+      amount: where(varint, (amount) => amount >= 1n, "a claim's amount must be above zero"),
+      dueDay: varint,
+    }),
+    ({ deed, party, slot, dueDay }) =>
+      dueDay <= (deed === "bill" ? LAST_DAY : 0n) &&
+      (party === undefined ? deed === "bill" || deed === "forgive" : party <= MAX_PARTY) &&
+      (deed === "forgive" || slot === (deed === "refund" ? REFUND : INVOICE)),
+    "that cannot be done to that claim",
+  ),
+  ({ deed, name }) =>
+    deed !== "bill" || (foldName(name) !== "" && new TextEncoder().encode(name).length <= MAX_INVOICE_NAME_BYTES),
+  `an invoice needs a name of at most ${MAX_INVOICE_NAME_BYTES} bytes, by which it is paid`,
+);
+export type ClaimChange = Decoded<typeof ClaimChange>;
+
+/** @param account the signer's, or a treasury that they are an officer of */
+export const changeClaim = (
+  account: bigint,
+  deed: ClaimChange["deed"],
+  { party, name, amount, slot, dueDay }: Pick<ClaimChange, "party" | "name" | "amount"> & Partial<ClaimChange>,
+) =>
+  ({
+    kind: "changeClaim",
+    account,
+    change: { deed, party, name, slot: slot ?? (deed === "refund" ? REFUND : INVOICE), amount, dueDay: dueDay ?? 0n },
+  }) as const;
+
+/** As a request's `made`, it has the request pay a claim or nothing. The debtor needs no secret. */
+export const claimCode = (debtor: bigint | undefined, secret = 0n) =>
+  LEAST_CODE + (secret << 32n) + (debtor === undefined ? 0n : whole(debtor) + 1n);
+
+export function claimCodeIn(made = 0n): { readonly debtor: bigint | undefined } | undefined {
+  const debtor = BigInt.asUintN(32, whole(made)) - 1n;
+  return whole(made) / LEAST_CODE === 1n ? { debtor: debtor < 0n ? undefined : debtor } : undefined;
+}

@@ -1,0 +1,194 @@
+/** What an account is owed and what it owes, proved complete: its claims, and the months of rent that have none yet. */
+import { localMonthOf } from "./access.ts";
+import { type Claim, type ClaimKey, changeClaim, claimCode, INVOICE, REFUND, slotOf } from "./claims.ts";
+import type { Client } from "./client.ts";
+import type { Trying } from "./failover.ts";
+import { foldName } from "./payment-name.ts";
+import { type Query, queries, type Reading } from "./queries.ts";
+import { monthliesOf } from "./rent-by-hand.ts";
+import { sorts, type Tenancy } from "./sorts.ts";
+import type { Range, Sort } from "./tree.ts";
+import { MAX_VARINT, whole } from "./wire.ts";
+
+const DAY_MILLIS = 86_400_000;
+const MAX_UNTOUCHED_MONTHS = 120n;
+const FEW_ENTRIES = 32;
+
+type Terms = Pick<Tenancy, "name" | "amount" | "nextMonth"> & { readonly held?: boolean };
+type Rents = ReadonlyMap<bigint | undefined, readonly Terms[]>;
+
+export interface Due extends Claim {
+  readonly kind: "invoice" | "refund" | "rent";
+  readonly creditor: bigint;
+  /** None for an invoice to whoever has its link. */
+  readonly debtor: bigint | undefined;
+  readonly slot: bigint;
+  readonly left: bigint;
+  readonly month?: bigint;
+  /** The monthly payment of a rent, unless that has ended. */
+  readonly mandate?: Terms;
+}
+
+/** What either party sends to have a rent paid under its mandate, if that covers it. */
+export const collectionOfDue = ({ creditor, debtor, left, month, mandate }: Due) =>
+  mandate && debtor !== undefined && left <= mandate.amount
+    ? ({ kind: "collect", payer: debtor, name: mandate.name, recipient: creditor, amount: left, month } as const)
+    : undefined;
+
+/** What the debtor sends. A rent's oldest month is paid first. */
+export const paymentOfDue = ({ creditor, debtor, name, secret, left }: Due, amount = left) =>
+  ({ kind: "payRequest", recipient: creditor, amount, reference: name, made: claimCode(debtor, secret) }) as const;
+
+/** What the creditor sends, to forgive so much more. */
+export const forgivenessOf = ({ creditor, debtor, name, slot, forgiven, left }: Due, more = left) =>
+  changeClaim(creditor, "forgive", { party: debtor, name, slot, amount: forgiven + more });
+
+/** Whether the debtor has agreed to it, and its day is past on this device. */
+export function isInArrears({ consent, left, day }: Due, time: bigint): boolean {
+  const now = new Date(Number(time));
+  return (
+    consent === "accepted" && left > 0n && day < Date.UTC(now.getFullYear(), now.getMonth(), now.getDate()) / DAY_MILLIS
+  );
+}
+
+export interface DuesOptions extends Trying {
+  /** Only those with that account. */
+  readonly party?: bigint;
+  /** For a caller that has a policy of its own for old answers. */
+  readonly read?: <T>(query: Query<T>) => Promise<Reading<T>>;
+}
+
+/** Each list is in order of the other party. Rents run through the month that it is on this device. */
+export class Dues {
+  constructor(
+    private readonly client: Client,
+    private readonly account: bigint,
+    private readonly options: DuesOptions = {},
+  ) {
+    this.account = whole(account, "an account");
+    this.options = { ...options, party: options.party === undefined ? undefined : whole(options.party, "an account") };
+  }
+
+  /** With the invoices that are not yet accepted. */
+  owedTo(): Promise<Due[]> {
+    return this.#steadily(sorts.claims, () => this.#tenants());
+  }
+
+  owedBy(): Promise<Due[]> {
+    return this.#steadily(sorts.debts, () => this.#landlords());
+  }
+
+  /** The invoices to it that it has not accepted. Anybody can send one. */
+  offered(): Promise<Due[]> {
+    return this.#steadily(sorts.offers, async () => new Map());
+  }
+
+  /** Its invoices, and the refunds to it, that ended in the last 400 days, and perhaps older ones. */
+  settled(): Promise<Due[]> {
+    return this.#steadily(sorts.settled, async () => new Map());
+  }
+
+  /** The rents and the claims are read at different blocks. They fit together for each party whose rents are the same before and after. */
+  async #steadily(sort: Sort<ClaimKey, Claim>, readRents: () => Promise<Rents>): Promise<Due[]> {
+    const month = localMonthOf((await this.#read(queries.account(this.account))).time);
+    let [all, rents, wanted] = [[] as Due[], await readRents(), undefined as Set<bigint | undefined> | undefined];
+    const isCreditor = sort === sorts.claims || sort === sorts.settled;
+    const partyOf = (due: Due) => (isCreditor ? due.debtor : due.creditor);
+    while (wanted?.size !== 0) {
+      const [before, asked] = [rents, wanted];
+      const dues = await this.#combine(sort, isCreditor, before, month);
+      const after = await readRents();
+      const isAsked = (party: bigint | undefined) => asked?.has(party) ?? true;
+      const unsteady = new Set(
+        [...before.keys(), ...after.keys()].filter(
+          (party) => isAsked(party) && !areSame(before.get(party), after.get(party)),
+        ),
+      );
+      all = all.concat(dues.filter((due) => isAsked(partyOf(due)) && !unsteady.has(partyOf(due))));
+      [rents, wanted] = [after, unsteady];
+    }
+    return all.sort(
+      (one, other) => Number((partyOf(one) ?? -1n) - (partyOf(other) ?? -1n)) || Number(one.day - other.day),
+    );
+  }
+
+  async #combine(sort: Sort<ClaimKey, Claim>, isCreditor: boolean, rents: Rents, lastMonth: bigint): Promise<Due[]> {
+    const dues = new Map<string, Due>();
+    const add = (party: bigint | undefined, slot: bigint, claim: Claim) => {
+      const [name, isRent] = [foldName(claim.name), slot > REFUND];
+      dues.set(`${party} ${slot} ${name}`, {
+        ...claim,
+        kind: isRent ? "rent" : slot === INVOICE ? "invoice" : "refund",
+        creditor: isCreditor ? this.account : (party as bigint),
+        debtor: isCreditor ? party : this.account,
+        slot,
+        left: claim.amount - claim.paid - claim.forgiven,
+        month: isRent ? slot - slotOf(0n) : undefined,
+        mandate: isRent
+          ? rents.get(party)?.findLast((rent) => rent.name === claim.name || foldName(rent.name) === name)
+          : undefined,
+      });
+    };
+    for (const [party, own] of rents) {
+      for (const { name, amount, nextMonth, held } of own) {
+        // One that is held may be a thief's. It shows this month, as one that its payer has yet to agree to.
+        const earliest = held ? lastMonth : lastMonth + 1n - MAX_UNTOUCHED_MONTHS;
+        for (let month = nextMonth > earliest ? nextMonth : earliest; month <= lastMonth; month++) {
+          const day = BigInt(Date.UTC(1970, Number(month)) / DAY_MILLIS);
+          add(party, slotOf(month), {
+            name,
+            amount,
+            paid: 0n,
+            forgiven: 0n,
+            consent: held ? "offered" : "accepted",
+            day,
+            secret: 0n,
+          });
+        }
+      }
+    }
+    const first = { party: this.options.party, mark: new Uint8Array(8), slot: 0n };
+    for (const { key, value } of await this.#list(sort, first, ({ party }) => party)) add(key.party, key.slot, value);
+    return [...dues.values()];
+  }
+
+  async #tenants(): Promise<Rents> {
+    const entries = await this.#list(sorts.tenants, this.options.party ?? 0n, (payer) => payer);
+    return new Map(entries.map(({ key, value }) => [key, value]));
+  }
+
+  async #landlords(): Promise<Rents> {
+    const { value, time } = await this.#read(queries.account(this.account));
+    const all = monthliesOf(value, time).filter(({ recipient }) => this.#isMeant(recipient));
+    return new Map(all.map(({ recipient }) => [recipient, all.filter((rent) => rent.recipient === recipient)]));
+  }
+
+  /** Version 1 has no lists. */
+  async #list<K, V>(sort: Sort<K, V>, first: K, partyOf: (key: K) => bigint | undefined) {
+    const limit = this.options.party === undefined ? undefined : FEW_ENTRIES;
+    const all: Range<K, V>["entries"][] = [];
+    let next = this.client.verifier.hadLeftVersion1Before(MAX_VARINT) ? first : undefined;
+    while (next !== undefined && this.#isMeant(partyOf(next))) {
+      const { value }: Reading<Range<K, V> | undefined> = await this.#read(
+        queries.entries(sort, this.account, next, limit),
+      );
+      all.push(value?.entries.filter(({ key }) => this.#isMeant(partyOf(key))) ?? []);
+      next = value?.next;
+    }
+    return all.flat();
+  }
+
+  #isMeant(party: bigint | undefined): boolean {
+    return (this.options.party ?? party) === party;
+  }
+
+  #read<T>(query: Query<T>): Promise<Reading<T>> {
+    return this.options.read?.(query) ?? this.client.read(query, this.options);
+  }
+}
+
+const areSame = (some: readonly Terms[] = [], others: readonly Terms[] = []) =>
+  some.length === others.length &&
+  some.every((rent, at) =>
+    (["name", "amount", "nextMonth", "held"] as const).every((term) => rent[term] === others[at]?.[term]),
+  );
