@@ -1,7 +1,9 @@
 /** Invoices, arrears and refunds, as both sides see them. */
+
+import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { changeClaim, Dues } from "../src/index.ts";
-import type { Person } from "./person.ts";
+import { changeClaim, Dues, salted } from "../src/index.ts";
+import { Person } from "./person.ts";
 import { test } from "./town.ts";
 
 const listOf = (person: Person, name: string) => person.page.getByRole("list", { name, exact: true });
@@ -89,4 +91,36 @@ test("one tap collects every rent, of a half-paid one the rest, and what bounces
   await anns.press("Agree");
   await agree(anns);
   await expect(listOf(anns, "Owed to you")).toBeHidden();
+});
+
+test("a member closes the account in two steps, saves all of it, and is admitted again", async ({ town }) => {
+  const ann = await town.enrol();
+  await ann.does({ kind: "join", space: 0n });
+  await ann.does({ kind: "post", space: 0n, body: salted(Buffer.from("Farewell")) });
+  const anns = await ann.phone();
+  await anns.open("Settings");
+  await anns.unfold("Move to another co-op, or close it");
+  await anns.press("Ask to close it");
+  await agree(anns);
+  await anns.press("Close it now");
+  await expect(anns.dialog).toContainText("It has 1,000 credits");
+  await anns.look("closing");
+  await agree(anns);
+  await expect(anns.card("Your membership")).toContainText("This account is closed");
+
+  const saved = JSON.parse(readFileSync(await anns.download("Save all that the ledger holds of it"), "utf8"));
+  expect(saved.record.value).toMatchObject({ balance: "1000", isClosed: true });
+  expect(saved.actions).toMatchObject([{ operation: { kind: "depart" } }, {}, { text: "Farewell" }, {}]);
+
+  await anns.unfold("Move to another co-op, or close it");
+  await anns.submit({ "The new co-op's number": "0" }, "Ask to move");
+  await agree(anns);
+  await expect(anns.card("Your membership")).toContainText("who can now admit it");
+  await anns.look("moving");
+  const steward = await Person.arrive(town.browser, town.network, { key: "steward" });
+  await steward.open("Settings");
+  await steward.unfold("Admit a member of another co-op");
+  await steward.submit({ "The account that moves": ann.number }, "Admit it");
+  await agree(steward);
+  await expect(anns.card("Your membership")).toContainText("This account is in co-op 0");
 });

@@ -1,6 +1,6 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
 
-import { Motion } from "./access.ts";
+import { Destination, Motion } from "./access.ts";
 import { MAX_SEATS, Seat } from "./blocks.ts";
 import { ClaimChange } from "./claims.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
@@ -187,6 +187,7 @@ const WireOperation = union({
   payRequest: [35, { recipient: varint, amount, reference: Reference, made: varint }],
   payFrom: [60, { treasury: varint, recipient: varint, amount, reference: Reference, made: varint }],
   changeClaim: [100, { account: varint, change: ClaimChange }],
+  depart: [101, { account: varint, coop: Destination }],
   expel: [34, { space: varint, member: varint, bans: flag }],
 });
 type WireOperation = Decoded<typeof WireOperation>;
@@ -334,7 +335,14 @@ const MEMBERS_VERDICTS = [
   "mandate held",
   "request too old",
 ] as const;
-const CLAIM_VERDICTS = ["no such claim", "claim exists", "beyond claim", "too many claims"] as const;
+const CLAIM_VERDICTS = [
+  "no such claim",
+  "claim exists",
+  "beyond claim",
+  "too many claims",
+  "in debt",
+  "account closed",
+] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =
   | (typeof FIRST_VERDICTS | typeof CLAIM_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number]

@@ -64,7 +64,7 @@ function needsNobodyElse(access: Access, { voter, motion }: Vote): boolean {
   const ownKey = access.keys[Number(voter)];
   if (!ownKey || motion.kind === "halt" || motion.kind === "withdraw") return false;
   const resigns = motion.kind === "revoke" && equal(motion.key, ownKey) && access.votes.length === 0;
-  return isAlone(access) || resigns || motion.kind === "grant";
+  return isAlone(access) || resigns || (motion.kind === "grant" && motion.mandate.kind !== "departure");
 }
 
 function leads(access: Access, motion: Motion, counts: (vote: Vote) => boolean): boolean {

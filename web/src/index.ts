@@ -25,6 +25,7 @@ export {
   type Vote,
   votingKey,
 } from "./access.ts";
+export { type AccountExport, exportAccount, exportAsJson } from "./account-export.ts";
 export {
   Action,
   actionId,

@@ -154,7 +154,7 @@ export function leafOfAccount(account: Uint8Array): Uint8Array {
   return concat(account.subarray(0, rest), hash(account.subarray(rest)));
 }
 
-const AccountFlags = where(varint, (flags) => flags < 1024n, "an account has an unknown flag");
+const AccountFlags = where(varint, (flags) => flags < 2048n, "an account has an unknown flag");
 const AccountFields = record({
   balance: varint,
   used: Used,
@@ -173,7 +173,7 @@ const [STEWARD, FROZEN, EXTENDED, GUARDS, HAS_PAID_MONTHLY, HAS_CHANGED_KEY, HAS
 ];
 const HAS_TREE = 128n;
 const HAS_CREDIT = 256n;
-const CREDITOR = 512n;
+const [CREDITOR, CLOSED_ACCOUNT] = [512n, 1024n];
 /** A payment may take the account so far below zero as `limit`. `backed` is what it takes of its co-op's ceiling. */
 export const CreditLine = record({ limit: varint, backed: varint, steward: varint });
 export type CreditLine = Decoded<typeof CreditLine>;
@@ -194,6 +194,8 @@ export interface Account extends AccountCard, Decoded<typeof AccountFields> {
   readonly hasMoreRoles?: true;
   /** It has had a claim on somebody. */
   readonly isCreditor?: true;
+  /** It can pay out what it has, and is paid only what it is owed. */
+  readonly isClosed?: true;
   /** The first bytes of the key that opened it, once another has been its first. */
   readonly openedWith?: Uint8Array;
   /** Without one, its balance is never negative. */
@@ -227,6 +229,7 @@ export const Account: Codec<Account> = {
       ...(flags & HAS_PAID_MONTHLY ? { collected: Collected.read(reader) } : {}),
       ...(flags & HAS_MORE_ROLES ? { hasMoreRoles: true } : {}),
       ...(flags & CREDITOR ? { isCreditor: true } : {}),
+      ...(flags & CLOSED_ACCOUNT ? { isClosed: true } : {}),
       ...(flags & HAS_TREE ? { tree: TreeRoot.read(reader) } : {}),
     };
   },
@@ -239,6 +242,7 @@ export const Account: Codec<Account> = {
     collected,
     hasMoreRoles,
     isCreditor,
+    isClosed,
     tree,
     creditLine,
     ...fields
@@ -253,6 +257,7 @@ export const Account: Codec<Account> = {
       (hasMoreRoles ? HAS_MORE_ROLES : 0n) |
       (creditLine ? HAS_CREDIT : 0n) |
       (isCreditor ? CREDITOR : 0n) |
+      (isClosed ? CLOSED_ACCOUNT : 0n) |
       (tree ? HAS_TREE : 0n);
     return concat(
       Card.encode(fields),

@@ -81,6 +81,7 @@ export const asMoved = ({ votes }: Access, asked: Motion): Motion =>
   )?.motion ?? asked;
 
 function haveSameTerms(one: Mandate, other: Mandate): boolean {
+  if (one.kind === "departure") return other.kind === "departure" && one.coop === other.coop;
   if (one.kind === "allowance")
     return (
       other.kind === "allowance" &&
@@ -165,7 +166,8 @@ function checkGrant({ key }: Voter, ward: Party, mandate: Mandate, time: bigint)
   const replaced = mandateCalled(ward.access, nameOf(mandate));
   if (replaced && !(replaced.kind === "monthly" && replaced.held)) return "mandate exists";
   const hasRoom = replaced !== undefined || mandates.length < MAX_MANDATES;
-  if (mandate.kind !== "monthly") return fitIf(hasRoom && board.areOfficers);
+  if (mandate.kind !== "monthly")
+    return fitIf(hasRoom && (board.areOfficers || (mandate.kind === "departure" && equal(mandate.key, key))));
   if (openMonths(time).some((month) => mandate.nextMonth <= month && mayHavePaid(ward, mandate, month)))
     return "not due";
   return fitIf(hasRoom && !mandate.held && (board.areOfficers || equal(mandate.key, key)));

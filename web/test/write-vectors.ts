@@ -95,6 +95,7 @@ async function actions() {
     { kind: "recover", account: 9n, newKey: await provePossession(KEY, 9n) },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n, month: 684n },
+    { kind: "depart", account: 9n, coop: 3n },
     {
       kind: "changeClaim",
       account: 7n,

@@ -6,7 +6,8 @@ import { openMonths } from './names.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
-const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS] = [100, 101, 102, 103];
+const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
+const NO_MANDATE = 54;
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -171,6 +172,9 @@ const plants = {
     'a claim is paid beyond its amount': (record) => record.overrule('payRequest', BEYOND_CLAIM),
     'a member is flooded with invoices': (record) => record.overrule('changeClaim', TOO_MANY_CLAIMS),
     'a payment is refused for a claim that it does not name': (record) => record.rewritePayment({ verdict: BEYOND_CLAIM }),
+    'a member leaves a debt behind': (record) => record.overrule('depart', IN_DEBT),
+    'an account leaves without having asked to': (record) => record.overrule('depart', NO_MANDATE),
+    'a closed account is paid': (record) => record.overrule('transfer', ACCOUNT_CLOSED),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
     'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
   },

@@ -55,6 +55,7 @@ const mandate = (r) =>
     2: () => ({ kind: 'monthly', key: r.hex(), name: r.text(), recipient: r.varint(), amount: r.varint(), nextMonth: r.varint() }),
     3: () => ({ kind: 'monthly', key: r.hex(), name: r.text(), recipient: r.varint(), amount: r.varint(), nextMonth: r.varint(), isHeld: true }),
     5: () => ({ kind: 'allowance', key: r.hex(), name: r.text(), bookkeeper: r.varint(), credits: r.varint(), month: r.varint(), spent: r.varint() }),
+    6: () => ({ kind: 'departure', key: r.hex(), name: 'departure', coop: r.varint() - 1 }),
   });
 
 export const DEEDS = ['bill', 'accept', 'decline', 'forgive', 'refund'];
@@ -125,6 +126,7 @@ const operation = (r) =>
     82: () => ({ kind: 'post', purpose: r.octet(), turn: r.varint(), space: r.varint(), textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
     100: () => ({ kind: 'changeClaim', account: r.varint(), change: claimChange(r) }),
+    101: () => ({ kind: 'depart', account: r.varint(), coop: r.varint() - 1 }),
   });
 
 export const action = (r) => ({
@@ -222,7 +224,7 @@ function account(r) {
   if (first === 0x81) r.bytes();
   if (first >= 0x80) r.hex(16);
   const flags = first >= 0x80 ? r.varint() : first;
-  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, openedWith: flags & 32 ? r.hex(8) : null, ...funds(r, flags), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
+  const fields = { key, coop, steward: (flags & 1) > 0, frozen: (flags & 2) > 0, closed: (flags & 1024) > 0, openedWith: flags & 32 ? r.hex(8) : null, ...funds(r, flags), ...usedNumbers(r), roles: r.list(role), usage: usage(r), lines: lineChain(r) };
   return { ...fields, access: flags & 4 ? access(r) : null, wards: flags & 8 ? r.list(() => r.varint()) : [],
     collected: flags & 16 ? { month: r.varint(), marks: r.list(() => r.varint()) } : null,
     hasMoreRoles: (flags & 64) > 0, tree: flags & 128 ? treeRoot(r) : null };

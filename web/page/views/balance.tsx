@@ -51,6 +51,7 @@ export function Balance({ session }: { session: Session }) {
           {figure(reading.position)}.
         </small>
       )}
+      {record?.isClosed && <p role="status">This account is closed. It can still pay out what it has.</p>}
       {record?.frozen && (
         <p role="alert">
           This account is frozen. It keeps its credits and can be paid, but cannot act. Ask your co-op.
@@ -104,7 +105,9 @@ export function News({ session }: { session: Session }) {
       ))}
       {access && access.votes.length > 0 && !access.board.areOfficers && location.hash !== "#keys" && (
         <p class="notice bad">
-          Somebody has asked to lock your account, or to change who can use it. <a href="#keys">See the vote</a>
+          Somebody has asked to lock your account, or to change who can use it
+          {access.votes.some(({ motion }) => motion.kind === "grant") && ", or to move or close it"}.{" "}
+          <a href="#keys">See the vote</a>
         </p>
       )}
     </div>

@@ -10,6 +10,7 @@ import { OpenLink } from "./codes.tsx";
 import { GiveAllowance, PayInvoice } from "./invoices.tsx";
 import { MakeSpareKey } from "./key-file.tsx";
 import { MandateList, SetUpMonthly } from "./mandates.tsx";
+import { AskToLeave } from "./membership.tsx";
 import { Readers } from "./readers.tsx";
 import { ApproveRun } from "./runs.tsx";
 import { Trustees } from "./trustees.tsx";
@@ -131,6 +132,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           <SetUpMonthly {...treasury} />
           <GiveAllowance {...treasury} />
           <ClaimLists {...treasury} />
+          <AskToLeave {...treasury} />
           <details>
             <summary>Its officers</summary>
             <Trustees {...treasury} />

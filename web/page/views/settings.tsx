@@ -6,6 +6,7 @@ import type { Session } from "../session.ts";
 import { credits } from "../words.ts";
 import { connectTo, NodesField } from "./connect.tsx";
 import { OtherAccount } from "./joining.tsx";
+import { Membership } from "./membership.tsx";
 
 export function Settings({
   connection,
@@ -67,6 +68,7 @@ export function Settings({
             <ConfirmedForm button="Remove it from this browser" quiet review={removeKey} />
           </Card>
         )}
+        {session?.own && !connection.isInVersion1 && <Membership {...session.own} />}
         <Card title="Keep your own copy of this page">
           <p>
             This page checks the nodes, but whoever serves it could serve a false one. It is a single file, and works

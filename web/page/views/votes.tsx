@@ -39,6 +39,7 @@ export function Votes({ session, account, access }: Guarded) {
     voter !== undefined &&
     motion.kind !== "keepOnly" &&
     !isRun(motion) &&
+    (motion.kind !== "grant" || board.areOfficers) &&
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: ownKey } as const].some((each) =>
       isSameMotion(each, motion),
     );

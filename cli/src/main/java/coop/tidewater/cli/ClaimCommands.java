@@ -1,45 +1,44 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.sheet.ClaimSheet;
+import coop.tidewater.cli.user.ClaimWords;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
-import java.math.BigInteger;
+import coop.tidewater.client.Due;
+import coop.tidewater.client.Dues;
+import coop.tidewater.client.SharedLink;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.cli.sheet.ClaimSheet;
-import coop.tidewater.cli.user.ClaimWords;
-import java.util.stream.Collectors;
-import coop.tidewater.cli.user.CommandException;
-import coop.tidewater.client.Due;
-import coop.tidewater.client.Dues;
-import java.util.function.Function;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Locale;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
-import coop.tidewater.protocol.access.Months;
-import org.jspecify.annotations.Nullable;
-import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import coop.tidewater.protocol.action.Outcome;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.cli.user.Session;
-import coop.tidewater.client.SharedLink;
-import java.util.stream.Stream;
-import coop.tidewater.protocol.Unit;
-import coop.tidewater.cli.user.Words;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.ZoneId;
-
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "claim", description = "Send invoices, see what is owed, and pay, forgive or refund it.")
 final class ClaimCommands {
@@ -54,7 +53,10 @@ final class ClaimCommands {
         @Mixin
         private Acting acting;
 
-        @Option(names = "--for", paramLabel = "TREASURY", description = "The treasury that you act for (default: your own account).")
+        @Option(
+                names = "--for",
+                paramLabel = "TREASURY",
+                description = "The treasury that you act for (default: your own account).")
         private @Nullable String treasury;
 
         long own() {
@@ -62,7 +64,9 @@ final class ClaimCommands {
         }
 
         long other(String written) {
-            return written.equals(ClaimWords.partyOf(ClaimKey.ANYBODY)) ? ClaimKey.ANYBODY : acting.wallet().account(written);
+            return written.equals(ClaimWords.partyOf(ClaimKey.ANYBODY))
+                    ? ClaimKey.ANYBODY
+                    : acting.wallet().account(written);
         }
 
         Dues dues(Session session, String other) {
@@ -71,24 +75,36 @@ final class ClaimCommands {
 
         /** False if it was only signed, or awaits other officers. */
         boolean change(Function<Session, ClaimChange> change) throws IOException {
-            return acting.perform(session -> new Operation.ChangeClaim(own(), change.apply(session))).filter(Outcome::succeeded).isPresent();
+            return acting.perform(session -> new Operation.ChangeClaim(own(), change.apply(session)))
+                    .filter(Outcome::succeeded)
+                    .isPresent();
         }
     }
 
-    @Command(name = "invoice", description = "Bill an account, and print the invoice's link. It is paid once in all, whoever pays. It is safe to repeat.")
+    @Command(
+            name = "invoice",
+            description =
+                    "Bill an account, and print the invoice's link. It is paid once in all, whoever pays. It is safe to repeat.")
     void invoice(
             @Mixin Party party,
             @Parameters(paramLabel = "DEBTOR", description = DEBTOR_HELP) String debtor,
-            @Parameters(paramLabel = NAME, description = "Such as its number. It is the payments' reference.") String name,
+            @Parameters(paramLabel = NAME, description = "Such as its number. It is the payments' reference.")
+                    String name,
             @Parameters(paramLabel = AMOUNT) String amount,
-            @Option(names = "--due", paramLabel = "YYYY-MM-DD", description = "Default: today.") @Nullable LocalDate due,
+            @Option(names = "--due", paramLabel = "YYYY-MM-DD", description = "Default: today.") @Nullable
+                    LocalDate due,
             @Option(names = "--page", paramLabel = "URL", description = LinkCommands.PAGE_HELP) @Nullable String page)
             throws IOException {
         Unit unit = party.acting.unit();
-        ClaimChange bill = ClaimChange.bill(party.other(debtor), PaymentRun.normalised(name), unit.parse(amount), due == null ? 0 : due.toEpochDay());
+        ClaimChange bill = ClaimChange.bill(
+                party.other(debtor),
+                PaymentRun.normalised(name),
+                unit.parse(amount),
+                due == null ? 0 : due.toEpochDay());
         Optional<Due> earlier = party.acting.sends() ? findInvoice(party, debtor, bill) : Optional.empty();
         if (earlier.isPresent()) {
-            String words = "nothing was sent, because that invoice is there already: " + ClaimWords.of(earlier.get(), unit);
+            String words =
+                    "nothing was sent, because that invoice is there already: " + ClaimWords.of(earlier.get(), unit);
             if (!earlier.get().claim().isOpen() || earlier.get().claim().amount() != bill.amount()) {
                 throw new CommandException(words + ". A new one needs another name");
             }
@@ -97,10 +113,17 @@ final class ClaimCommands {
             return;
         }
         Due invoice = findInvoice(party, debtor, bill).orElseThrow();
-        int tag = SharedLink.PaymentRequest.tagOf(party.acting.wallet().network().id());
+        int tag =
+                SharedLink.PaymentRequest.tagOf(party.acting.wallet().network().id());
         LinkCommands.print(
                 party.acting.home(),
-                new SharedLink.PaymentRequest(tag, party.own(), Optional.empty(), bill.amount(), invoice.claim().name(), invoice.code().asMade()),
+                new SharedLink.PaymentRequest(
+                        tag,
+                        party.own(),
+                        Optional.empty(),
+                        bill.amount(),
+                        invoice.claim().name(),
+                        invoice.code().asMade()),
                 page);
     }
 
@@ -108,78 +131,132 @@ final class ClaimCommands {
     private static Optional<Due> findInvoice(Party party, String debtor, ClaimChange bill) throws IOException {
         try (Session session = party.acting.open()) {
             Dues dues = party.dues(session, debtor);
-            Function<List<Due>, Optional<Due>> search = all -> all.stream().filter(due -> due.key().equals(bill.key())).findAny();
+            Function<List<Due>, Optional<Due>> search = all ->
+                    all.stream().filter(due -> due.key().equals(bill.key())).findAny();
             return search.apply(dues.owedTo()).or(() -> search.apply(dues.settled()));
         }
     }
 
-    @Command(name = "accept", description = "Agree that you owe an invoice. It then stays owed until it is paid or forgiven. Nothing is paid.")
-    void accept(@Mixin Party party, @Parameters(paramLabel = CREDITOR) String creditor, @Parameters(paramLabel = NAME) String name,
-            @Parameters(paramLabel = AMOUNT, description = "The invoice's.") String amount) throws IOException {
-        party.change(session -> ClaimChange.accept(party.other(creditor), PaymentRun.normalised(name), session.unit().parse(amount)));
+    @Command(
+            name = "accept",
+            description =
+                    "Agree that you owe an invoice. It then stays owed until it is paid or forgiven. Nothing is paid.")
+    void accept(
+            @Mixin Party party,
+            @Parameters(paramLabel = CREDITOR) String creditor,
+            @Parameters(paramLabel = NAME) String name,
+            @Parameters(paramLabel = AMOUNT, description = "The invoice's.") String amount)
+            throws IOException {
+        party.change(session -> ClaimChange.accept(
+                party.other(creditor),
+                PaymentRun.normalised(name),
+                session.unit().parse(amount)));
     }
 
     @Command(name = "decline", description = "Refuse an invoice that you have not accepted.")
-    void decline(@Mixin Party party, @Parameters(paramLabel = CREDITOR) String creditor, @Parameters(paramLabel = NAME) String name) throws IOException {
+    void decline(
+            @Mixin Party party,
+            @Parameters(paramLabel = CREDITOR) String creditor,
+            @Parameters(paramLabel = NAME) String name)
+            throws IOException {
         party.change(session -> {
-            Due invoice = called(name, party.dues(session, creditor).offered().stream(), session).getFirst();
-            return ClaimChange.decline(invoice.creditor(), invoice.claim().name(), invoice.claim().amount());
+            Due invoice = called(name, party.dues(session, creditor).offered().stream(), session)
+                    .getFirst();
+            return ClaimChange.decline(
+                    invoice.creditor(), invoice.claim().name(), invoice.claim().amount());
         });
     }
 
-    @Command(name = "pay", description = "Pay what you owe under a name, a rent's oldest month first. Never more than that is paid.")
+    @Command(
+            name = "pay",
+            description = "Pay what you owe under a name, a rent's oldest month first. Never more than that is paid.")
     void pay(
             @Mixin Party party,
             @Parameters(paramLabel = CREDITOR) String creditor,
             @Parameters(paramLabel = NAME) String name,
-            @Parameters(paramLabel = AMOUNT, arity = "0..1", description = "Default: all that is left.") @Nullable String amount)
+            @Parameters(paramLabel = AMOUNT, arity = "0..1", description = "Default: all that is left.") @Nullable
+                    String amount)
             throws IOException {
         party.acting.perform(session -> {
-            long sum = amount == null ? leftOf(name, party.dues(session, creditor), session) : session.unit().parse(amount);
-            var payment = new Operation.PayRequest(party.acting.wallet().account(creditor), sum, PaymentRun.normalised(name), new ClaimCode(party.own(), 0).asMade());
+            long sum = amount == null
+                    ? leftOf(name, party.dues(session, creditor), session)
+                    : session.unit().parse(amount);
+            var payment = new Operation.PayRequest(
+                    party.acting.wallet().account(creditor),
+                    sum,
+                    PaymentRun.normalised(name),
+                    new ClaimCode(party.own(), 0).asMade());
             return party.treasury == null ? payment : new Operation.PayFrom(party.own(), payment);
         });
     }
 
     /** Not of an invoice that is only offered, whose amount the member may never have seen. */
     private static long leftOf(String name, Dues dues, Session session) {
-        List<Due> owed = dues.owedBy().stream().filter(due -> isCalled(name, due)).toList();
+        List<Due> owed =
+                dues.owedBy().stream().filter(due -> isCalled(name, due)).toList();
         if (owed.isEmpty()) {
             Due offer = called(name, dues.offered().stream(), session).getFirst();
-            throw new CommandException("say how much you pay, since you have not accepted it: " + ClaimWords.of(offer, session.unit()));
+            throw new CommandException(
+                    "say how much you pay, since you have not accepted it: " + ClaimWords.of(offer, session.unit()));
         }
         boolean isRent = owed.stream().anyMatch(due -> due.key().isOfRent());
-        return owed.stream().filter(due -> due.key().isOfRent() == isRent).mapToLong(due -> due.claim().left()).reduce(0, Math::addExact);
+        return owed.stream()
+                .filter(due -> due.key().isOfRent() == isRent)
+                .mapToLong(due -> due.claim().left())
+                .reduce(0, Math::addExact);
     }
 
-    @Command(name = "forgive", description = "Give up a claim or a part of it, or withdraw an invoice. It cannot be undone.")
+    @Command(
+            name = "forgive",
+            description = "Give up a claim or a part of it, or withdraw an invoice. It cannot be undone.")
     void forgive(
             @Mixin Party party,
             @Parameters(paramLabel = "DEBTOR", description = DEBTOR_HELP) String debtor,
             @Parameters(paramLabel = NAME) String name,
-            @Parameters(paramLabel = AMOUNT, arity = "0..1", description = "How much of it is then forgiven in all (default: all that is unpaid).") @Nullable String amount,
-            @Option(names = "--month", paramLabel = "YYYY-MM", description = "Which month of a rent.") @Nullable YearMonth month)
+            @Parameters(
+                            paramLabel = AMOUNT,
+                            arity = "0..1",
+                            description = "How much of it is then forgiven in all (default: all that is unpaid).")
+                    @Nullable
+                    String amount,
+            @Option(names = "--month", paramLabel = "YYYY-MM", description = "Which month of a rent.") @Nullable
+                    YearMonth month)
             throws IOException {
         party.change(session -> {
             Due due = called(name, party.dues(session, debtor).owedTo().stream(), session).stream()
-                    .filter(each -> month == null ? !each.key().isOfRent() : each.key().slot() == ClaimKey.slotOf(Months.number(month)))
+                    .filter(each -> month == null
+                            ? !each.key().isOfRent()
+                            : each.key().slot() == ClaimKey.slotOf(Months.number(month)))
                     .findFirst()
-                    .orElseThrow(() -> new CommandException(month == null ? "that is a rent: say which --month" : "nothing is owed for " + month));
+                    .orElseThrow(() -> new CommandException(
+                            month == null ? "that is a rent: say which --month" : "nothing is owed for " + month));
             return amount == null
                     ? due.forgiveness().change()
-                    : ClaimChange.forgive(due.debtor(), due.claim().name(), due.key().slot(), session.unit().parse(amount));
+                    : ClaimChange.forgive(
+                            due.debtor(),
+                            due.claim().name(),
+                            due.key().slot(),
+                            session.unit().parse(amount));
         });
     }
 
-    @Command(name = "refund", description = "Owe a customer back some of what they paid of an invoice. Then pay it with 'commons claim pay'.")
+    @Command(
+            name = "refund",
+            description =
+                    "Owe a customer back some of what they paid of an invoice. Then pay it with 'commons claim pay'.")
     void refund(
             @Mixin Party party,
             @Parameters(paramLabel = "CUSTOMER") String customer,
             @Parameters(paramLabel = NAME, description = "The invoice's.") String name,
             @Parameters(paramLabel = AMOUNT, description = "How much of it is then refunded in all.") String amount)
             throws IOException {
-        if (party.change(session -> ClaimChange.refund(party.other(customer), PaymentRun.normalised(name), session.unit().parse(amount)))) {
-            party.acting.home().say("It is owed, and NOT yet paid. Pay it with 'commons claim pay', under the same name.");
+        if (party.change(session -> ClaimChange.refund(
+                party.other(customer),
+                PaymentRun.normalised(name),
+                session.unit().parse(amount)))) {
+            party.acting
+                    .home()
+                    .say("It is owed, and NOT yet paid. Pay it with 'commons claim pay', under the same name.");
         }
     }
 
@@ -190,7 +267,8 @@ final class ClaimCommands {
     private static List<Due> called(String name, Stream<Due> all, Session session) {
         List<Due> found = all.filter(due -> isCalled(name, due)).toList();
         if (found.isEmpty()) {
-            throw new CommandException("nothing was sent, because as of " + session.asOf() + " there is no such open claim called \"" + Words.harmless(name) + "\"");
+            throw new CommandException("nothing was sent, because as of " + session.asOf()
+                    + " there is no such open claim called \"" + Words.harmless(name) + "\"");
         }
         return found;
     }
@@ -207,7 +285,8 @@ final class ClaimCommands {
                 show("Settled", dues.settled(), online, session);
                 return;
             }
-            Map<Boolean, List<Due>> owed = dues.owedTo().stream().collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
+            Map<Boolean, List<Due>> owed = dues.owedTo().stream()
+                    .collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
             show("Owed to it", owed.getOrDefault(true, List.of()), online, session);
             show("Asked of others, and not accepted", owed.getOrDefault(false, List.of()), online, session);
             show("Owed by it", dues.owedBy(), online, session);
@@ -215,16 +294,22 @@ final class ClaimCommands {
         }
     }
 
-    @Command(name = "arrears", description = "The rents and accepted invoices that are owed to an account and past their day, proved complete.")
+    @Command(
+            name = "arrears",
+            description =
+                    "The rents and accepted invoices that are owed to an account and past their day, proved complete.")
     void arrears(
             @Mixin Online online,
             @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account,
-            @Option(names = "--out", paramLabel = "FILE.csv", description = "Save them there, instead.") @Nullable Path out)
+            @Option(names = "--out", paramLabel = "FILE.csv", description = "Save them there, instead.") @Nullable
+                    Path out)
             throws IOException {
         try (Session session = online.open()) {
             List<Due> owed = duesOf(account, online, session).owedTo();
-            LocalDate today = LocalDate.ofInstant(Instant.ofEpochMilli(session.lastReadMillis()), ZoneId.systemDefault());
-            List<Due> late = owed.stream().filter(due -> due.isInArrearsOn(today)).toList();
+            LocalDate today =
+                    LocalDate.ofInstant(Instant.ofEpochMilli(session.lastReadMillis()), ZoneId.systemDefault());
+            List<Due> late =
+                    owed.stream().filter(due -> due.isInArrearsOn(today)).toList();
             if (out == null) {
                 show("In arrears", late, online, session);
             } else {
@@ -242,14 +327,21 @@ final class ClaimCommands {
 
     private static void show(String title, List<Due> dues, Online online, Session session) {
         Unit unit = session.unit();
-        online.home().say(Stream.concat(Stream.of(summaryOf(title, dues, session)), dues.stream().map(due -> "  " + ClaimWords.of(due, unit)))
-                .collect(Collectors.joining(System.lineSeparator())));
+        online.home()
+                .say(Stream.concat(
+                                Stream.of(summaryOf(title, dues, session)),
+                                dues.stream().map(due -> "  " + ClaimWords.of(due, unit)))
+                        .collect(Collectors.joining(System.lineSeparator())));
     }
 
     /** Anybody can promise more than there is, so the sum may not fit. */
     private static String summaryOf(String title, List<Due> dues, Session session) {
-        BigInteger left = dues.stream().filter(due -> due.claim().isOpen()).map(due -> BigInteger.valueOf(due.claim().left())).reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger left = dues.stream()
+                .filter(due -> due.claim().isOpen())
+                .map(due -> BigInteger.valueOf(due.claim().left()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
         String sum = left.bitLength() < Long.SIZE ? session.unit().format(left.longValue()) : "more than can be paid";
-        return String.format(Locale.ROOT, "%s: %,d, with %s left (proved at %s)", title, dues.size(), sum, session.asOf());
+        return String.format(
+                Locale.ROOT, "%s: %,d, with %s left (proved at %s)", title, dues.size(), sum, session.asOf());
     }
 }

@@ -71,7 +71,7 @@ final class ListCommands {
                 office -> " " + office.name().toLowerCase(Locale.ROOT));
     }
 
-    private static String describe(Tenancy rent, Unit unit) {
+    static String describe(Tenancy rent, Unit unit) {
         return " \"%s\", %s a month, next for %s%s"
                 .formatted(
                         Words.harmless(rent.name()),

@@ -5,7 +5,6 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
-import coop.tidewater.client.LedgerClock;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
 import coop.tidewater.client.Version1Forms;
@@ -13,7 +12,6 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
@@ -22,18 +20,13 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.statement.StatementLine;
-import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.YearMonth;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -192,7 +185,7 @@ final class MandateCommands {
     }
 
     /** A treasury's mandates name any key, and a member's the one that signs. */
-    private static PublicKey senderOf(Voting voting, Session session) {
+    static PublicKey senderOf(Voting voting, Session session) {
         Access access = accessOfPayer(voting, session);
         return access.board().areOfficers()
                 ? access.keys().getFirst()

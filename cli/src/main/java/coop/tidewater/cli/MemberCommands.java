@@ -88,6 +88,9 @@ final class MemberCommands {
             if (found.creditLine().isPresent()) {
                 home.say("  has a credit limit of " + session.unit().format(found.creditLimit()));
             }
+            if (found.isClosed()) {
+                home.say("  closed: it can pay out what it has, and is paid only what it is owed");
+            }
             if (found.frozen()) {
                 home.say("  frozen: it can be paid, but cannot act");
             }

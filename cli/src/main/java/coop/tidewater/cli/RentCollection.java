@@ -1,26 +1,26 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.client.AccountName;
-import java.util.ArrayList;
 import coop.tidewater.cli.user.CommandException;
-import java.util.concurrent.CompletionException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
-import java.io.IOException;
 import coop.tidewater.client.LedgerClock;
+import coop.tidewater.client.Version1Forms;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.client.outbox.OutboxException;
+import coop.tidewater.client.outbox.Sent;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.proof.Query;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
-import coop.tidewater.protocol.action.Operation;
 import java.util.Optional;
-import coop.tidewater.client.outbox.Outbox;
-import coop.tidewater.client.outbox.OutboxException;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.client.outbox.Sent;
-import coop.tidewater.cli.user.Session;
-import coop.tidewater.protocol.Unit;
-import coop.tidewater.client.Version1Forms;
-import coop.tidewater.cli.user.Words;
+import java.util.concurrent.CompletionException;
 
 /**
  * One run of {@code commons mandate collect}.
@@ -40,13 +40,15 @@ record RentCollection(Acting acting, List<String> payers) {
             acting.home().say("Nothing is due" + due.others());
             return;
         }
-        boolean isAllDone = due.payments.size() > FEW && acting.isPlain() ? sendTogether(due.payments) : sendInTurn(due.payments);
+        boolean isAllDone =
+                due.payments.size() > FEW && acting.isPlain() ? sendTogether(due.payments) : sendInTurn(due.payments);
         // The ledger has the last word: an action whose answer was lost may have been applied, another may have come
         // first, and the first answer may have been too old to show all.
         Owed left = readOwed();
         if (!left.payments.isEmpty()) {
-            throw new CommandException(left.payments.size() + " of " + Math.max(left.payments.size(), due.payments.size())
-                    + " payments are not proved to be made" + left.gap().map(words -> ", and " + words).orElse(""));
+            throw new CommandException(left.payments.size() + " of "
+                    + Math.max(left.payments.size(), due.payments.size()) + " payments are not proved to be made"
+                    + left.gap().map(words -> ", and " + words).orElse(""));
         }
         left.requireOfThisMonth();
         left.requireMandates();
@@ -84,16 +86,24 @@ record RentCollection(Acting acting, List<String> payers) {
 
                 @Override
                 public void failed(Operation.Collect rent, OutboxException why) {
-                    acting.home().warn(why.reason() instanceof OutboxException.LooksPaid
-                            ? session.explain(why)
-                            : "for " + AccountName.of(rent.payer()) + ", " + why.getMessage() + ". It is safe to repeat the command");
+                    acting.home()
+                            .warn(
+                                    why.reason() instanceof OutboxException.LooksPaid
+                                            ? session.explain(why)
+                                            : "for " + AccountName.of(rent.payer()) + ", " + why.getMessage()
+                                                    + ". It is safe to repeat the command");
                 }
             };
-            session.outbox().collect(acting.signersAccount(), acting.key().secret(), payments, acting.isBesideRent(), tally);
+            session.outbox()
+                    .collect(acting.signersAccount(), acting.key().secret(), payments, acting.isBesideRent(), tally);
             session.keepPosition();
-            acting.home().say(String.format(Locale.ROOT,
-                    "%,d of %,d payments are made, for %s. Their receipts are verified, and 'commons outcome' gives any of them again.",
-                    tally.made.getCount(), payments.size(), unit.format(tally.made.getSum())));
+            acting.home()
+                    .say(String.format(
+                            Locale.ROOT,
+                            "%,d of %,d payments are made, for %s. Their receipts are verified, and 'commons outcome' gives any of them again.",
+                            tally.made.getCount(),
+                            payments.size(),
+                            unit.format(tally.made.getSum())));
             return tally.made.getCount() == payments.size();
         }
     }
@@ -110,7 +120,8 @@ record RentCollection(Acting acting, List<String> payers) {
             if (payers.isEmpty()) {
                 dues.addAll(all.owedTo());
             }
-            for (long payer : payers.stream().map(acting.wallet()::account).distinct().toList()) {
+            for (long payer :
+                    payers.stream().map(acting.wallet()::account).distinct().toList()) {
                 dues.addAll(payer == signer ? all.owedBy() : all.with(payer).owedTo());
                 if ((payer == signer ? all.landlords() : all.with(payer).tenants()).isEmpty()) {
                     withoutMandate.add(payer);
@@ -118,10 +129,13 @@ record RentCollection(Acting acting, List<String> payers) {
             }
             List<Operation.Collect> payments = dues.stream()
                     .flatMap(due -> due.collection().stream())
-                    .map(rent -> (Operation.Collect) Version1Forms.ifNeeded(rent, session.client().verifier()))
+                    .map(rent -> (Operation.Collect)
+                            Version1Forms.ifNeeded(rent, session.client().verifier()))
                     .distinct()
                     .toList();
-            long uncovered = dues.stream().filter(due -> due.key().isOfRent() && due.collection().isEmpty()).count();
+            long uncovered = dues.stream()
+                    .filter(due -> due.key().isOfRent() && due.collection().isEmpty())
+                    .count();
             return new Owed(payments, withoutMandate, uncovered, asOfMillis);
         }
     }
@@ -132,7 +146,9 @@ record RentCollection(Acting acting, List<String> payers) {
      */
     private record Owed(List<Operation.Collect> payments, List<Long> withoutMandate, long uncovered, long asOfMillis) {
         String others() {
-            return uncovered == 0 ? "." : ", but for " + uncovered + " that no mandate covers any more: see 'commons claim list'.";
+            return uncovered == 0
+                    ? "."
+                    : ", but for " + uncovered + " that no mandate covers any more: see 'commons claim list'.";
         }
 
         void requireMandates() {
@@ -145,7 +161,8 @@ record RentCollection(Acting acting, List<String> payers) {
             return withoutMandate.stream()
                     .map(AccountName::of)
                     .reduce((some, next) -> some + ", " + next)
-                    .map(names -> "there is no monthly payment to collect from " + names + ": none was set up, or it has ended");
+                    .map(names -> "there is no monthly payment to collect from " + names
+                            + ": none was set up, or it has ended");
         }
 
         /** An old answer is good for finding what is due, but does not show that nothing is. */

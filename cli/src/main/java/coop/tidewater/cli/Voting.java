@@ -32,6 +32,10 @@ final class Voting {
         return acting;
     }
 
+    boolean isDryRun() {
+        return isDryRun;
+    }
+
     long ward() {
         return account == null ? acting.signersAccount() : acting.wallet().account(account);
     }

@@ -1,18 +1,20 @@
 package coop.tidewater.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import coop.tidewater.cli.user.Wallet;
-import java.time.YearMonth;
-import java.time.ZoneOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Invoices and arrears, by the command, at nodes that show each account only to its own. */
+import coop.tidewater.cli.user.Wallet;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Invoices, arrears and departures, by the command, at nodes that show each account only to its own. */
 @Timeout(300)
 class ClaimCommandsTest {
     @Test
@@ -20,6 +22,7 @@ class ClaimCommandsTest {
         try (var network = new SmallNetwork(folder, true)) {
             paysAnInvoiceOnceInAll(network);
             refunds(network);
+            movesClosesAndExports(network);
             keepsArrears(network);
         }
     }
@@ -62,15 +65,45 @@ class ClaimCommandsTest {
         }
         network.succeeds("mandate monthly Rent bob 2000 --as carol");
         network.succeeds("pay bob 40 --reference rent --as alice");
-        assertThat(network.fails("mandate collect --as bob")).contains("5 of 6 payments are made, for 460 credits", "the payer has too few");
+        assertThat(network.fails("mandate collect --as bob"))
+                .contains("5 of 6 payments are made, for 460 credits", "the payer has too few");
 
         network.skipToNextMonth();
         network.succeeds("claim arrears bob --out @arrears.csv");
         assertThat(Files.readAllLines(network.folder.resolve("arrears.csv"))).hasSize(1 + 5 + 2);
         for (int later = 0; later < 2; later++) {
-            network.succeeds("claim forgive carol Rent 1900 --as bob --month " + YearMonth.now(ZoneOffset.UTC).plusMonths(later));
+            network.succeeds("claim forgive carol Rent 1900 --as bob --month "
+                    + YearMonth.now(ZoneOffset.UTC).plusMonths(later));
         }
         assertThat(network.succeeds("mandate collect --as bob")).contains("7 of 7 payments are made, for 700 credits");
         assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 0");
+    }
+
+    private static void movesClosesAndExports(SmallNetwork network) throws IOException {
+        network.succeeds("key new other");
+        network.succeeds("roster appoint-steward other --as operator2");
+        assertThat(network.fails("member admit alice --as other")).contains("no mandate");
+        network.succeeds("member move 2 --as alice");
+        network.succeeds("member admit alice --as other");
+        assertThat(network.succeeds("account alice")).contains("member of co-op 2");
+
+        network.succeeds("space post 0 Farewell --as alice");
+        network.succeeds("claim invoice carol Stove 9 --as alice");
+        assertThat(network.fails("member close --now --as alice")).contains("nothing was sent");
+        assertThat(network.succeeds("member close --as alice"))
+                .contains("NOT closed yet", "it has 1,000 credits", "still owed by 2-92");
+        assertThat(network.succeeds("member close --now --as alice")).contains("It is closed");
+        assertThat(network.fails("pay alice 1 --as bob")).contains("the account is closed");
+
+        network.succeeds("member export alice @alice.zip");
+        try (var zip = FileSystems.newFileSystem(network.folder.resolve("alice.zip"))) {
+            assertThat(zip.getPath("posts/0.txt")).hasContent("Farewell");
+            assertThat(zip.getPath("claims.csv")).content().contains("invoice,Stove");
+            assertThat(zip.getPath("statement.csv")).content().contains("No.7");
+            assertThat(zip.getPath("actions.txt")).content().contains("closes 0-98", "accept the invoice");
+            assertThat(zip.getPath("account.txt")).content().contains("closed, and once of co-op 2");
+        }
+        network.succeeds("member move 0 --as alice");
+        network.succeeds("member admit alice --as steward");
     }
 }

@@ -1,13 +1,13 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import java.time.LocalDate;
-import coop.tidewater.protocol.action.Operation;
 import java.util.Optional;
-import coop.tidewater.protocol.access.Tenancy;
 
 /**
  * One claim, with both of its parties.
@@ -30,7 +30,8 @@ public record Due(long creditor, long debtor, ClaimKey key, Claim claim, Optiona
 
     /** What the creditor sends to forgive all that is left. */
     public Operation.ChangeClaim forgiveness() {
-        return new Operation.ChangeClaim(creditor, ClaimChange.forgive(debtor, claim.name(), key.slot(), claim.amount() - claim.paid()));
+        return new Operation.ChangeClaim(
+                creditor, ClaimChange.forgive(debtor, claim.name(), key.slot(), claim.amount() - claim.paid()));
     }
 
     /** An invoice's {@linkplain SharedLink.PaymentRequest link} has it. */

@@ -1,31 +1,31 @@
 package coop.tidewater.client;
 
 import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.state.Account;
-import java.util.function.BiConsumer;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
-import java.util.stream.Collectors;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Entries;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
-import coop.tidewater.protocol.access.Mandate;
 import java.util.Map;
-import coop.tidewater.protocol.access.Months;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
-import coop.tidewater.protocol.proof.Query;
 import java.util.Set;
-import coop.tidewater.protocol.tree.Sort;
 import java.util.SortedMap;
-import coop.tidewater.protocol.tree.Sorts;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import coop.tidewater.protocol.access.Tenancy;
 import java.util.TreeMap;
-import java.time.ZoneId;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What an account is owed and what it owes, proved complete: its claims, and the months of rent that have none yet. It blocks.
@@ -113,7 +113,8 @@ public final class Dues {
             long payer = party.getAsLong();
             Optional<List<Tenancy>> rents = isInVersion1()
                     ? reader.read(new Query.OfAccount(payer)).value().map(found -> Tenancy.of(found, account))
-                    : reader.read(new Query.OfEntry<>(Sorts.TENANTS, account, payer)).value();
+                    : reader.read(new Query.OfEntry<>(Sorts.TENANTS, account, payer))
+                            .value();
             rents.filter(found -> !found.isEmpty()).ifPresent(found -> all.put(payer, found));
         }
         return all;
@@ -166,26 +167,30 @@ public final class Dues {
             Months.owed(rent.held() ? Math.max(month, rent.nextMonth()) : rent.nextMonth(), month)
                     .forEach(owed -> claims.put(
                             named.withSlot(ClaimKey.slotOf(owed)),
-                            Claim.ofRent(rent.name(), rent.amount(), owed).withConsent(rent.held() ? Claim.Consent.OFFERED : Claim.Consent.ACCEPTED)));
+                            Claim.ofRent(rent.name(), rent.amount(), owed)
+                                    .withConsent(rent.held() ? Claim.Consent.OFFERED : Claim.Consent.ACCEPTED)));
         }));
         if (!isInVersion1()) {
             forEach(sort, ClaimKey.firstOf(party.orElse(ClaimKey.ANYBODY)), key -> isMeant(key.party()), claims::put);
         }
         boolean isCreditor = sort.equals(Sorts.CLAIMS) || sort.equals(Sorts.SETTLED);
         var dues = new TreeMap<ClaimKey, Due>();
-        claims.forEach((key, claim) -> dues.put(key, new Due(
-                isCreditor ? account : key.party(),
-                isCreditor ? key.party() : account,
+        claims.forEach((key, claim) -> dues.put(
                 key,
-                claim,
-                Optional.ofNullable(mandates.get(key.withSlot(0))).filter(_ -> key.isOfRent()))));
+                new Due(
+                        isCreditor ? account : key.party(),
+                        isCreditor ? key.party() : account,
+                        key,
+                        claim,
+                        Optional.ofNullable(mandates.get(key.withSlot(0))).filter(_ -> key.isOfRent()))));
         return dues;
     }
 
     private <K, V> void forEach(Sort<K, V> sort, K first, Predicate<K> isWanted, BiConsumer<K, V> visitor) {
         int limit = party.isPresent() ? FEW_ENTRIES : Query.OfEntries.MAX_LIMIT;
         for (Optional<K> next = Optional.of(first); next.isPresent(); ) {
-            Optional<Entries.Range<K, V>> part = reader.read(new Query.OfEntries<>(sort, account, next.get(), limit)).value();
+            Optional<Entries.Range<K, V>> part = reader.read(new Query.OfEntries<>(sort, account, next.get(), limit))
+                    .value();
             part.stream()
                     .flatMap(range -> range.entries().stream())
                     .filter(entry -> isWanted.test(entry.getKey()))

@@ -23,12 +23,16 @@ public final class Lists {
      * throughout. It has nothing if there is no such owner.
      */
     public static <V> Stream<Map.Entry<Long, V>> of(LedgerClient client, Sort<Long, V> sort, long owner) {
-        Function<Long, Optional<Entries.Range<Long, V>>> partFrom =
+        return of(client, sort, owner, 0L);
+    }
+
+    public static <K, V> Stream<Map.Entry<K, V>> of(LedgerClient client, Sort<K, V> sort, long owner, K lowest) {
+        Function<K, Optional<Entries.Range<K, V>>> partFrom =
                 first -> client.read(new Query.OfEntries<>(sort, owner, first, Query.OfEntries.MAX_LIMIT))
                         .join()
                         .value();
         return Stream.iterate(
-                        partFrom.apply(0L),
+                        partFrom.apply(lowest),
                         Optional::isPresent,
                         part -> part.flatMap(Entries.Range::next).flatMap(partFrom))
                 .flatMap(part -> part.orElseThrow().entries().stream());

@@ -1,7 +1,5 @@
 package coop.tidewater.client;
 
-import java.util.function.Supplier;
-
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -12,7 +10,6 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
-import coop.tidewater.protocol.tree.Sorts;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -21,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Finds a payment that looks like a month's rent, but that the ledger does not count as that. The rent would then be paid twice. */
@@ -48,13 +46,17 @@ public final class RentByHand {
     }
 
     /** A payment between the two that has the rent's amount or name, and that the ledger has not counted. It goes by the lines that are {@linkplain #readNewLines read}. */
-    public synchronized Optional<StatementLine> lookalikeOf(Operation.Collect rent, long month, Supplier<List<Tenancy>> rentsBetween) {
+    public synchronized Optional<StatementLine> lookalikeOf(
+            Operation.Collect rent, long month, Supplier<List<Tenancy>> rentsBetween) {
         boolean isPayer = account == rent.payer();
-        List<StatementLine> alike = linesByCounterparty.getOrDefault(isPayer ? rent.recipient() : rent.payer(), List.of()).stream()
-                .filter(line -> line.flow() == (isPayer ? StatementLine.Flow.PAID : StatementLine.Flow.RECEIVED))
-                .filter(line -> line.timeMillis() >= startMillisOf(month) - IN_ADVANCE.toMillis())
-                .filter(line -> line.amount() == rent.amount() || PaymentName.same(line.reference(), rent.name()))
-                .toList();
+        List<StatementLine> alike =
+                linesByCounterparty.getOrDefault(isPayer ? rent.recipient() : rent.payer(), List.of()).stream()
+                        .filter(line ->
+                                line.flow() == (isPayer ? StatementLine.Flow.PAID : StatementLine.Flow.RECEIVED))
+                        .filter(line -> line.timeMillis() >= startMillisOf(month) - IN_ADVANCE.toMillis())
+                        .filter(line ->
+                                line.amount() == rent.amount() || PaymentName.same(line.reference(), rent.name()))
+                        .toList();
         List<Tenancy> rents = alike.isEmpty() ? List.of() : rentsBetween.get();
         return alike.stream()
                 .filter(line -> rents.stream()

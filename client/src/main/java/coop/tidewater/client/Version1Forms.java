@@ -1,11 +1,10 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.claim.ClaimCode;
-
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
@@ -27,8 +26,11 @@ public final class Version1Forms {
      * gives the newest equal payment on the payer's proved statement, and fails if no node gives that statement.
      */
     public static Optional<StatementLine> paymentOf(Operation.PayRequest request, long payer, LedgerClient client) {
-        if (ClaimCode.in(request.madeSecond()).isPresent() || client.verifier() .lineage() .filter(known -> isAfterVersion1(request, known))
-                .isPresent()) {
+        if (ClaimCode.in(request.madeSecond()).isPresent()
+                || client.verifier()
+                        .lineage()
+                        .filter(known -> isAfterVersion1(request, known))
+                        .isPresent()) {
             return Optional.empty();
         }
         Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
@@ -76,7 +78,9 @@ public final class Version1Forms {
     static boolean isOfVersion1(long position, Verifier verifier) {
         return verifier.lineage()
                 .filter(known -> known.genesis().roster().version() == Version.FIRST
-                        && known.changes().stream().noneMatch(change -> change.next().version() > Version.FIRST && change.lastBlock().header().position() < position))
+                        && known.changes().stream()
+                                .noneMatch(change -> change.next().version() > Version.FIRST
+                                        && change.lastBlock().header().position() < position))
                 .isPresent();
     }
 

@@ -1,8 +1,5 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimKey;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,7 @@ import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
@@ -21,6 +19,8 @@ import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -56,6 +56,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -204,8 +205,10 @@ class SharedVectorsTest {
             case "recover" -> new Operation.Recover(9, NewKey.forRotation(KEY, 9));
             case "collect" -> new Operation.Collect(9, "Rent", 7, 450);
             case "collect for a month" -> new Operation.Collect(9, "Rent", 7, 450, 684);
-            case "changeClaim" -> new Operation.ChangeClaim(7, ClaimChange.forgive(9, "Rent", ClaimKey.slotOf(684), 50));
- case "payFrom" -> new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000));
+            case "changeClaim" ->
+                new Operation.ChangeClaim(7, ClaimChange.forgive(9, "Rent", ClaimKey.slotOf(684), 50));
+            case "depart" -> new Depart(9, OptionalInt.of(3));
+            case "payFrom" -> new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000));
             case "payRequest" -> new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "offerAccount" -> new Operation.OfferAccount(NewKey.forEnrolment(KEY), 86_400, OptionalLong.of(9));

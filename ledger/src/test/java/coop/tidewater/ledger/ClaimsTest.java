@@ -1,40 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.state.Account;
-import org.junit.jupiter.api.AfterEach;
-import coop.tidewater.protocol.access.Board;
-import coop.tidewater.protocol.quota.Budget;
-import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.ClaimKey;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
-import coop.tidewater.protocol.access.Mandate;
-import java.util.Map;
-import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.action.PaymentRun;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.tree.Sort;
-import coop.tidewater.protocol.tree.Sorts;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import coop.tidewater.protocol.action.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
 import static coop.tidewater.protocol.action.Verdict.APPROVED;
 import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
@@ -43,6 +8,41 @@ import static coop.tidewater.protocol.action.Verdict.DONE;
 import static coop.tidewater.protocol.action.Verdict.NOT_DUE;
 import static coop.tidewater.protocol.action.Verdict.NO_MANDATE;
 import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** Invoices, rents and refunds stay owed until they are paid or forgiven, and are never paid beyond their amounts. */
 class ClaimsTest {
@@ -63,8 +63,10 @@ class ClaimsTest {
         var ofDebtors = new HashSet<List<?>>();
         for (long account : LongStream.range(0, Town.MEMBERS).toArray()) {
             list(Sorts.CLAIMS, account).forEach((key, claim) -> ofCreditors.add(List.of(account, key, claim)));
-            Stream.of(Sorts.DEBTS, Sorts.OFFERS).forEach(sort -> list(sort, account)
-                    .forEach((key, claim) -> ofDebtors.add(List.of(key.party(), key.withParty(account), claim))));
+            Stream.of(Sorts.DEBTS, Sorts.OFFERS)
+                    .forEach(sort -> list(sort, account)
+                            .forEach((key, claim) ->
+                                    ofDebtors.add(List.of(key.party(), key.withParty(account), claim))));
         }
         ofCreditors.removeIf(entry -> ((ClaimKey) entry.get(1)).party() == ClaimKey.ANYBODY);
         assertThat(ofDebtors).isEqualTo(ofCreditors);
@@ -80,7 +82,8 @@ class ClaimsTest {
 
         assertThat(collect(30, FEBRUARY)).isEqualTo(DONE);
         assertThat(rentsLeft()).isEqualTo(Map.of(JANUARY, 30L));
-        assertThat(List.of(collect(30, JANUARY), collect(30, JANUARY), collect(30, FEBRUARY))).containsExactly(DONE, NOT_DUE, NOT_DUE);
+        assertThat(List.of(collect(30, JANUARY), collect(30, JANUARY), collect(30, FEBRUARY)))
+                .containsExactly(DONE, NOT_DUE, NOT_DUE);
         assertThat(received()).isEqualTo(60);
         assertThat(account(DEBTOR).tree()).isEmpty();
     }
@@ -89,7 +92,13 @@ class ClaimsTest {
     void aTenantWhoPaidHalfIsDebitedTheRest() {
         grant(30, JANUARY);
 
-        assertThat(List.of(byHand(14, "rent"), byHand(17, "Rent"), collect(30, JANUARY), collect(15, JANUARY), collect(16, JANUARY), byHand(16, "Rent")))
+        assertThat(List.of(
+                        byHand(14, "rent"),
+                        byHand(17, "Rent"),
+                        collect(30, JANUARY),
+                        collect(15, JANUARY),
+                        collect(16, JANUARY),
+                        byHand(16, "Rent")))
                 .containsExactly(DONE, BEYOND_CLAIM, BEYOND_CLAIM, NO_MANDATE, DONE, ALREADY_PAID);
         assertThat(received()).isEqualTo(30);
     }
@@ -102,8 +111,11 @@ class ClaimsTest {
 
         assertThat(List.of(byHand(40, "Rent"), collect(30, APRIL))).containsOnly(DONE);
         assertThat(rentsLeft()).isEqualTo(Map.of(FEBRUARY, 20L, MARCH, 30L));
-        var rows = Stream.of(25L, 26L).map(amount -> new Operation.Transfer(CREDITOR, amount, "Rent")).toList();
-        assertThat(town.perform(ledger, DEBTOR, new PaymentRun("Bills", rows).batch(0))).isEqualTo(Outcome.skipping(List.of(1)));
+        var rows = Stream.of(25L, 26L)
+                .map(amount -> new Operation.Transfer(CREDITOR, amount, "Rent"))
+                .toList();
+        assertThat(town.perform(ledger, DEBTOR, new PaymentRun("Bills", rows).batch(0)))
+                .isEqualTo(Outcome.skipping(List.of(1)));
         assertThat(rentsLeft()).isEqualTo(Map.of(MARCH, 25L));
     }
 
@@ -118,8 +130,12 @@ class ClaimsTest {
         grant(5, MARCH);
         assertThat(collect(200, JANUARY)).as("under a smaller mandate").isEqualTo(NO_MANDATE);
         vote(new Motion.Cancel("Rent"));
-        assertThat(List.of(forgive("Rent", ClaimKey.slotOf(JANUARY), 200), forgive("Rent", ClaimKey.slotOf(FEBRUARY), 150))).containsOnly(DONE);
-        assertThat(List.of(asDebtor(50, "Rent"), asDebtor(50, "Rent"), grant(30, FEBRUARY))).containsExactly(DONE, NO_SUCH_CLAIM, NOT_DUE);
+        assertThat(List.of(
+                        forgive("Rent", ClaimKey.slotOf(JANUARY), 200),
+                        forgive("Rent", ClaimKey.slotOf(FEBRUARY), 150)))
+                .containsOnly(DONE);
+        assertThat(List.of(asDebtor(50, "Rent"), asDebtor(50, "Rent"), grant(30, FEBRUARY)))
+                .containsExactly(DONE, NO_SUCH_CLAIM, NOT_DUE);
         assertThat(account(DEBTOR).usage().of(Quota.MEMORY)).isZero();
     }
 
@@ -143,11 +159,15 @@ class ClaimsTest {
         passUntil(APRIL);
 
         assertThat(forgive("Rent", ClaimKey.slotOf(APRIL), 30)).isEqualTo(DONE);
-        for (Motion motion : List.of(new Motion.Cancel("Rent"), new Motion.Grant(new Mandate.Monthly(fresh.publicKey(), "Gas", FRIEND, 1, JANUARY)))) {
-            assertThat(town.attempt(ledger, DEBTOR, fresh, new Operation.Vote(DEBTOR, motion))).contains(DONE);
+        for (Motion motion : List.of(
+                new Motion.Cancel("Rent"),
+                new Motion.Grant(new Mandate.Monthly(fresh.publicKey(), "Gas", FRIEND, 1, JANUARY)))) {
+            assertThat(town.attempt(ledger, DEBTOR, fresh, new Operation.Vote(DEBTOR, motion)))
+                    .contains(DONE);
         }
         assertThat(rentsLeft()).isEqualTo(Map.of(JANUARY, 30L));
-        assertThat(perform(FRIEND, new Operation.Collect(DEBTOR, "Gas", FRIEND, 1, MARCH))).isEqualTo(DONE);
+        assertThat(perform(FRIEND, new Operation.Collect(DEBTOR, "Gas", FRIEND, 1, MARCH)))
+                .isEqualTo(DONE);
     }
 
     @Test
@@ -164,8 +184,15 @@ class ClaimsTest {
         ClaimCode code = codeOf(DEBTOR, "No. 7");
         var row = new PaymentRun("Bills", List.of(new Operation.Transfer(CREDITOR, 10, "NO. 7")));
 
-        assertThat(List.of(byHand(10, "No. 7"), asDebtor(5, "No. 7"), asDebtor(5, "No. 7"), perform(DEBTOR, row.batch(0)))).containsOnly(DONE);
-        assertThat(List.of(byLink(FRIEND, 21, code), byLink(FRIEND, 20, code), byLink(DEBTOR, 20, code), byHand(1, "No. 7"), bill(DEBTOR, "No. 7", 50)))
+        assertThat(List.of(
+                        byHand(10, "No. 7"), asDebtor(5, "No. 7"), asDebtor(5, "No. 7"), perform(DEBTOR, row.batch(0))))
+                .containsOnly(DONE);
+        assertThat(List.of(
+                        byLink(FRIEND, 21, code),
+                        byLink(FRIEND, 20, code),
+                        byLink(DEBTOR, 20, code),
+                        byHand(1, "No. 7"),
+                        bill(DEBTOR, "No. 7", 50)))
                 .containsExactly(BEYOND_CLAIM, DONE, ALREADY_PAID, ALREADY_PAID, CLAIM_EXISTS);
         assertThat(received()).isEqualTo(50);
     }
@@ -175,11 +202,13 @@ class ClaimsTest {
         bill(ClaimKey.ANYBODY, "No. 7", 50);
         ClaimCode code = codeOf(ClaimKey.ANYBODY, "No. 7");
         var payment = new Operation.PayRequest(CREDITOR, 50, "No. 7", code.asMade());
-        assertThat(byLink(FRIEND, 51, new ClaimCode(ClaimKey.ANYBODY, code.secret() - 1))).isEqualTo(NO_SUCH_CLAIM);
+        assertThat(byLink(FRIEND, 51, new ClaimCode(ClaimKey.ANYBODY, code.secret() - 1)))
+                .isEqualTo(NO_SUCH_CLAIM);
 
         Receipts both = town.order(ledger, town.action(DEBTOR, payment), town.action(FRIEND, payment));
 
-        assertThat(List.of(both.outcome(0).verdict(), both.outcome(1).verdict())).containsExactly(DONE, ALREADY_PAID);
+        assertThat(List.of(both.outcome(0).verdict(), both.outcome(1).verdict()))
+                .containsExactly(DONE, ALREADY_PAID);
         assertThat(received()).isEqualTo(50);
     }
 
@@ -187,9 +216,14 @@ class ClaimsTest {
     void nobodyCanBurdenAnother() {
         Account before = account(DEBTOR);
 
-        assertThat(IntStream.range(0, 65).mapToObj(each -> bill(DEBTOR, "No. " + each, 5)).toList()).containsOnlyOnce(Verdict.TOO_MANY_CLAIMS);
-        assertThat(perform(CREDITOR, new Operation.ChangeClaim(DEBTOR, ClaimChange.accept(CREDITOR, "No. 7", 5)))).isEqualTo(Verdict.NO_VOTE);
-        assertThat(perform(CREDITOR, new Operation.Collect(DEBTOR, "No. 7", CREDITOR, 5))).isEqualTo(NO_MANDATE);
+        assertThat(IntStream.range(0, 65)
+                        .mapToObj(each -> bill(DEBTOR, "No. " + each, 5))
+                        .toList())
+                .containsOnlyOnce(Verdict.TOO_MANY_CLAIMS);
+        assertThat(perform(CREDITOR, new Operation.ChangeClaim(DEBTOR, ClaimChange.accept(CREDITOR, "No. 7", 5))))
+                .isEqualTo(Verdict.NO_VOTE);
+        assertThat(perform(CREDITOR, new Operation.Collect(DEBTOR, "No. 7", CREDITOR, 5)))
+                .isEqualTo(NO_MANDATE);
         assertThat(account(DEBTOR).withTree(Optional.empty()).bytes()).isEqualTo(before.bytes());
         assertThat(byHand(1, "No. 7")).isEqualTo(DONE);
         assertThat(list(Sorts.DEBTS, DEBTOR)).isEmpty();
@@ -221,10 +255,17 @@ class ClaimsTest {
     void aRefundIsAClaimOfAtMostWhatWasPaid() {
         bill(DEBTOR, "No. 7", 50);
         byHand(40, "No. 7");
-        LongFunction<Verdict> refund = inAll -> perform(CREDITOR, new Operation.ChangeClaim(CREDITOR, ClaimChange.refund(DEBTOR, "No. 7", inAll)));
+        LongFunction<Verdict> refund = inAll ->
+                perform(CREDITOR, new Operation.ChangeClaim(CREDITOR, ClaimChange.refund(DEBTOR, "No. 7", inAll)));
         LongFunction<Verdict> payBack = amount -> perform(CREDITOR, new Operation.Transfer(DEBTOR, amount, "No. 7"));
 
-        assertThat(List.of(refund.apply(41), refund.apply(10), payBack.apply(11), payBack.apply(10), refund.apply(10), payBack.apply(10)))
+        assertThat(List.of(
+                        refund.apply(41),
+                        refund.apply(10),
+                        payBack.apply(11),
+                        payBack.apply(10),
+                        refund.apply(10),
+                        payBack.apply(10)))
                 .containsExactly(BEYOND_CLAIM, DONE, BEYOND_CLAIM, DONE, CLAIM_EXISTS, ALREADY_PAID);
         assertThat(refund.apply(25)).isEqualTo(DONE);
         assertThat(list(Sorts.DEBTS, CREDITOR).values()).map(Claim::left).containsExactly(15L);
@@ -232,17 +273,23 @@ class ClaimsTest {
 
     @Test
     void aTreasuryBillsWithOneKeyButForgivesAndPaysOnlyByQuorum() {
-        perform(CREDITOR, new Operation.Vote(CREDITOR, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(5, 6, 7), 2))));
+        perform(
+                CREDITOR,
+                new Operation.Vote(CREDITOR, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(5, 6, 7), 2))));
         assertThat(bill(DEBTOR, "No. 7", 50)).isEqualTo(DONE);
-        var forgiveness = new Operation.ChangeClaim(CREDITOR, ClaimChange.forgive(DEBTOR, "No. 7", ClaimKey.INVOICE, 50));
+        var forgiveness =
+                new Operation.ChangeClaim(CREDITOR, ClaimChange.forgive(DEBTOR, "No. 7", ClaimKey.INVOICE, 50));
 
-        assertThat(Stream.of(CREDITOR, DEBTOR, 5L, 5L).map(signer -> perform(signer, forgiveness))).containsExactly(Verdict.NO_VOTE, Verdict.NO_VOTE, APPROVED, APPROVED);
+        assertThat(Stream.of(CREDITOR, DEBTOR, 5L, 5L).map(signer -> perform(signer, forgiveness)))
+                .containsExactly(Verdict.NO_VOTE, Verdict.NO_VOTE, APPROVED, APPROVED);
         assertThat(list(Sorts.CLAIMS, CREDITOR)).hasSize(1);
         assertThat(List.of(perform(6, forgiveness), perform(7, forgiveness))).containsExactly(DONE, NO_SUCH_CLAIM);
 
         perform(FRIEND, new Operation.ChangeClaim(FRIEND, ClaimChange.bill(CREDITOR, "Flour", 20, 0)));
-        var payment = new Operation.PayFrom(CREDITOR, new Operation.PayRequest(FRIEND, 15, "Flour", new ClaimCode(CREDITOR, 0).asMade()));
-        assertThat(Stream.of(5L, 6L, 7L).map(officer -> perform(officer, payment))).containsExactly(APPROVED, DONE, ALREADY_PAID);
+        var payment = new Operation.PayFrom(
+                CREDITOR, new Operation.PayRequest(FRIEND, 15, "Flour", new ClaimCode(CREDITOR, 0).asMade()));
+        assertThat(Stream.of(5L, 6L, 7L).map(officer -> perform(officer, payment)))
+                .containsExactly(APPROVED, DONE, ALREADY_PAID);
         assertThat(perform(CREDITOR, payment.invoice())).isEqualTo(NO_MANDATE);
         assertThat(list(Sorts.CLAIMS, FRIEND).values()).map(Claim::left).containsExactly(5L);
     }
@@ -284,7 +331,8 @@ class ClaimsTest {
     }
 
     private Verdict grant(long amount, long month) {
-        return vote(new Motion.Grant(new Mandate.Monthly(Town.keyOf(DEBTOR).publicKey(), "Rent", CREDITOR, amount, month)));
+        return vote(
+                new Motion.Grant(new Mandate.Monthly(Town.keyOf(DEBTOR).publicKey(), "Rent", CREDITOR, amount, month)));
     }
 
     private Verdict vote(Motion motion) {
@@ -300,7 +348,10 @@ class ClaimsTest {
     }
 
     private Map<Long, Long> rentsLeft() {
-        return list(Sorts.CLAIMS, CREDITOR).entrySet().stream().collect(Collectors.toMap(entry -> entry.getKey().month(), entry -> entry.getValue().left()));
+        return list(Sorts.CLAIMS, CREDITOR).entrySet().stream()
+                .collect(Collectors.toMap(
+                        entry -> entry.getKey().month(),
+                        entry -> entry.getValue().left()));
     }
 
     private Map<ClaimKey, Claim> list(Sort<ClaimKey, Claim> sort, long owner) {

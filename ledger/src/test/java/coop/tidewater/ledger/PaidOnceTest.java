@@ -39,7 +39,7 @@ class PaidOnceTest {
     private static final long LANDLORD = 9;
     private static final long JANUARY = 0;
     private static final long FEBRUARY = 1;
-    private static final Cadence EVERY_BLOCK = new Cadence(1, 1, 1 << 20, 1 << 20);
+    static final Cadence EVERY_BLOCK = new Cadence(1, 1, 1 << 20, 1 << 20);
 
     private final Town town = new Town();
     private final MemoryStore store = town.founded.copy();

@@ -1,24 +1,24 @@
 package coop.tidewater.migrate;
 
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.access.Board;
+import static coop.tidewater.migrate.TinyNetwork.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coop.tidewater.ledger.Ledger;
-import java.util.List;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import java.nio.file.Path;
-import coop.tidewater.protocol.crypto.PublicKey;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import coop.tidewater.protocol.action.Verdict;
-import coop.tidewater.protocol.Version;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static coop.tidewater.migrate.TinyNetwork.key;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Account;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class OldRentsTest {
     private static final long MONTH = Months.earliestAt(TinyNetwork.MOVE_MILLIS);
@@ -26,7 +26,9 @@ class OldRentsTest {
     @Test
     void aRentGoesOnOnceUnderBothSpellingsAndOwesNothingFromBeforeTheMove(@TempDir Path folder) {
         PublicKey own = key("tenant").publicKey();
-        List<Mandate> twins = Stream.of("Rent", "rent").<Mandate>map(name -> new Mandate.Monthly(own, name, 1, 40, MONTH - 5)).toList();
+        List<Mandate> twins = Stream.of("Rent", "rent")
+                .<Mandate>map(name -> new Mandate.Monthly(own, name, 1, 40, MONTH - 5))
+                .toList();
         var access = new Access(List.of(own), Board.NONE, List.of(), Optional.empty(), Optional.empty(), twins);
         try (Ledger ledger = TinyNetwork.open(folder, Version.FIRST, founding -> {
             founding.addAccount(Account.member(own, 0, 1_000).withAccess(access));

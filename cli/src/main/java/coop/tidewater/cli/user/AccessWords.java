@@ -1,7 +1,5 @@
 package coop.tidewater.cli.user;
 
-import coop.tidewater.protocol.claim.ClaimChange;
-
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Access;
@@ -12,11 +10,13 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 
 /** Says in plain words who may act for an account, and what they have voted for. */
@@ -126,7 +126,7 @@ public final class AccessWords {
                 "pay " + unit.format(amount) + " to " + AccountName.of(recipient) + " for \""
                         + Words.harmless(reference) + "\"";
             case Motion.OfClaim(ClaimChange change) -> ClaimWords.of(change, unit);
- case Motion.Lapse _ -> "let its invitation lapse";
+            case Motion.Lapse _ -> "let its invitation lapse";
             case Motion.Halt _ -> "halt the account";
             case Motion.KeepOnly(PublicKey key) -> "keep only the key " + key;
             case Motion.Revoke(PublicKey key) -> "revoke the key " + key;
@@ -152,6 +152,10 @@ public final class AccessWords {
     private static String of(Mandate mandate, Unit unit) {
         String name = nameOf(mandate);
         return switch (mandate) {
+            case Mandate.Departure(PublicKey _, OptionalInt coop) ->
+                coop.isPresent()
+                        ? "be admitted to co-op " + coop.getAsInt() + " by a steward there"
+                        : "be closed by one of its keys";
             case Mandate.Allowance allowance ->
                 "let %s pay up to %s a month, as %s"
                         .formatted(AccountName.of(allowance.bookkeeper()), unit.format(allowance.credits()), name);

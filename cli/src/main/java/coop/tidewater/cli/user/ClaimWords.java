@@ -1,13 +1,13 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Due;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.client.Due;
 import java.time.LocalDate;
-import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.Unit;
 
 /** Says in plain words what is owed. */
 public final class ClaimWords {

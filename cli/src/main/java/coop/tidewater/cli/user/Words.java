@@ -1,13 +1,12 @@
 package coop.tidewater.cli.user;
 
-import coop.tidewater.protocol.claim.ClaimChange;
-
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
@@ -19,6 +18,7 @@ import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.quota.Budget;
@@ -38,6 +38,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
@@ -84,8 +85,13 @@ public final class Words {
             case Operation.PayRequest request -> of(request.transfer(), unit) + ", as requested";
             case Operation.PayFrom asked ->
                 of(asked.invoice().transfer(), unit) + ", from the treasury " + AccountName.of(asked.treasury());
-            case Operation.ChangeClaim(long account, ClaimChange change) -> "has " + AccountName.of(account) + " " + ClaimWords.of(change, unit);
- case Operation.PayBatch batch ->
+            case Operation.ChangeClaim(long account, ClaimChange change) ->
+                "has " + AccountName.of(account) + " " + ClaimWords.of(change, unit);
+            case Depart(long account, OptionalInt coop) ->
+                coop.isPresent()
+                        ? "admits " + AccountName.of(account) + " to co-op " + coop.getAsInt()
+                        : "closes " + AccountName.of(account);
+            case Operation.PayBatch batch ->
                 "pays rows %d to %d of the run \"%s\""
                         .formatted(
                                 batch.index() * RunId.BATCH_ROWS + 1,

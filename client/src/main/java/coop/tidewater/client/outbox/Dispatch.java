@@ -1,8 +1,5 @@
 package coop.tidewater.client.outbox;
 
-import java.util.concurrent.CompletableFuture;
-import coop.tidewater.protocol.proof.Receipt;
-
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
@@ -12,8 +9,10 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.UsedNumbers;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Takes a signed action to a fate that is final, or throws {@link OutboxException}. */

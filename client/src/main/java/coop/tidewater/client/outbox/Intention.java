@@ -9,11 +9,13 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
@@ -21,6 +23,7 @@ import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
@@ -134,6 +137,10 @@ public record Intention(
                         account,
                         access -> access.keys().contains(next.key())
                                 && !access.keys().contains(key.publicKey()));
+            case Depart(long moved, OptionalInt coop) ->
+                coop.isPresent()
+                        ? shows(client, new Query.OfEntry<>(Sorts.ACCOUNTS, coop.getAsInt(), moved), _ -> true)
+                        : shows(client, new Query.OfAccount(moved), Account::isClosed);
             case Operation.Join join -> shows(client, new Query.OfAccount(account), own -> own.isIn(join.space()));
             case Operation.Leave leave -> shows(client, new Query.OfAccount(account), own -> !own.isIn(leave.space()));
             case Operation.Invite invite -> hasRole(client, invite.space(), invite.member(), Role::isInSpace);
@@ -177,11 +184,13 @@ public record Intention(
 
     /** It may have been drawn on. */
     private static boolean hasSameTerms(Mandate found, Mandate granted) {
-        return found instanceof Mandate.Monthly one && granted instanceof Mandate.Monthly other
-                ? one.recipient() == other.recipient() && one.amount() == other.amount()
-                : found instanceof Mandate.ForRun first
-                        && granted instanceof Mandate.ForRun second
-                        && first.run().equals(second.run());
+        return found instanceof Mandate.Departure
+                ? found.equals(granted)
+                : found instanceof Mandate.Monthly one && granted instanceof Mandate.Monthly other
+                        ? one.recipient() == other.recipient() && one.amount() == other.amount()
+                        : found instanceof Mandate.ForRun first
+                                && granted instanceof Mandate.ForRun second
+                                && first.run().equals(second.run());
     }
 
     private boolean hasAccess(LedgerClient client, long number, Predicate<Access> test) {

@@ -1,12 +1,6 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.client.Dues;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Supplier;
-import coop.tidewater.protocol.access.Tenancy;
-
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -18,11 +12,13 @@ import coop.tidewater.client.closed.ClosedSpace;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
@@ -38,10 +34,13 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,11 +160,15 @@ public final class Outbox {
      *
      * @param isBesideRent as in {@link Intention}
      */
-    public void collect(long account, SigningKey key, List<Operation.Collect> all, boolean isBesideRent, Collecting listener) throws IOException {
-        var member = new Member(folder.network(), account, key, reserveNumbers(account, key, all.size()), client.clock());
+    public void collect(
+            long account, SigningKey key, List<Operation.Collect> all, boolean isBesideRent, Collecting listener)
+            throws IOException {
+        var member =
+                new Member(folder.network(), account, key, reserveNumbers(account, key, all.size()), client.clock());
         Map<Operation.Collect, OutboxException> doubts = isBesideRent ? Map.of() : doubtsOf(account, all);
         doubts.forEach(listener::failed);
-        new Volley(client, member, listener).send(all.stream().filter(rent -> !doubts.containsKey(rent)).toList());
+        new Volley(client, member, listener)
+                .send(all.stream().filter(rent -> !doubts.containsKey(rent)).toList());
     }
 
     /** Signs nothing. Gives an earlier action that has set what is asked for, if that still holds. */
@@ -241,8 +244,10 @@ public final class Outbox {
 
     private Action sign(Intention intent) throws IOException {
         long number = reserveNumbers(intent.account(), intent.key(), 1);
-        Operation asked =
-                intent.operation() instanceof Operation.PayRequest request && ClaimCode.in(request.madeSecond()).isEmpty() ? request.transfer() : intent.operation();
+        Operation asked = intent.operation() instanceof Operation.PayRequest request
+                        && ClaimCode.in(request.madeSecond()).isEmpty()
+                ? request.transfer()
+                : intent.operation();
         if (asked instanceof Operation.Transfer transfer && !intent.isBesideRent()) {
             requireUnmistakable(intent.account(), transfer);
         }
@@ -258,7 +263,10 @@ public final class Outbox {
     /** Those of the collections that may have been paid by hand. */
     private Map<Operation.Collect, OutboxException> doubtsOf(long signer, List<Operation.Collect> all) {
         long present = Months.at(client.clock().newestBlockMillis(), ZoneOffset.UTC);
-        long firstMonth = all.stream().mapToLong(rent -> rent.month().orElse(present)).min().orElse(present);
+        long firstMonth = all.stream()
+                .mapToLong(rent -> rent.month().orElse(present))
+                .min()
+                .orElse(present);
         RentByHand known = paidByHand;
         if (known == null || !known.isFor(signer, firstMonth)) {
             known = new RentByHand(client, signer, firstMonth);
@@ -266,14 +274,17 @@ public final class Outbox {
         }
         known.readNewLines();
         Dues dues = Dues.ofAnyAge(client, signer);
-        var tenants = new HashMap<Long, List<Tenancy>>(all.size() > FEW_TENANTS && !Version1Forms.isInVersion1(client.verifier()) ? dues.tenants() : Map.of());
+        var tenants = new HashMap<Long, List<Tenancy>>(
+                all.size() > FEW_TENANTS && !Version1Forms.isInVersion1(client.verifier()) ? dues.tenants() : Map.of());
         var doubts = new HashMap<Operation.Collect, OutboxException>();
         for (Operation.Collect rent : all) {
             Supplier<List<Tenancy>> between = () -> signer == rent.payer()
                     ? dues.landlords().getOrDefault(rent.recipient(), List.of())
-                    : tenants.computeIfAbsent(rent.payer(), payer -> dues.with(payer).tenants().getOrDefault(payer, List.of()));
+                    : tenants.computeIfAbsent(
+                            rent.payer(), payer -> dues.with(payer).tenants().getOrDefault(payer, List.of()));
             known.lookalikeOf(rent, rent.month().orElse(present), between)
-                    .ifPresent(line -> doubts.put(rent, new OutboxException(new OutboxException.LooksPaid(rent, line))));
+                    .ifPresent(
+                            line -> doubts.put(rent, new OutboxException(new OutboxException.LooksPaid(rent, line))));
         }
         return doubts;
     }
@@ -291,7 +302,10 @@ public final class Outbox {
 
     /** The ledger pays a request once, so one that is meant once more goes as a plain transfer. */
     private Operation operationFor(Intention intent) {
-        if (intent.again().isPresent() && intent.operation() instanceof Operation.PayRequest request && ClaimCode.in(request.madeSecond()).isEmpty()) { var entry = new Query.OfEntry<>(Sorts.REQUESTS, intent.account(), PaidRequests.markOf(request));
+        if (intent.again().isPresent()
+                && intent.operation() instanceof Operation.PayRequest request
+                && ClaimCode.in(request.madeSecond()).isEmpty()) {
+            var entry = new Query.OfEntry<>(Sorts.REQUESTS, intent.account(), PaidRequests.markOf(request));
             var summary = new Query.OfEntry<>(Sorts.REQUESTS_SUMMARY, intent.account(), true);
             boolean wouldBeRefused = Version1Forms.isInVersion1(client.verifier())
                     || client.readNewest(entry).join().value().isPresent()

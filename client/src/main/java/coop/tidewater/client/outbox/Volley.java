@@ -1,16 +1,16 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.protocol.action.Action;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
-import java.util.List;
 import coop.tidewater.client.Member;
+import coop.tidewater.client.Version1Forms;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.client.Version1Forms;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps many of one account's collections on their way. Each is signed just before it is sent, so none expires in the queue. */
 record Volley(LedgerClient client, Member member, Outbox.Collecting listener) {
@@ -20,9 +20,13 @@ record Volley(LedgerClient client, Member member, Outbox.Collecting listener) {
 
     void send(List<Operation.Collect> all) {
         var flights = new ArrayDeque<Flight>();
-        for (Operation.Collect rent : all.stream().sorted(Comparator.comparingLong(each -> each.month().orElse(0))).toList()) {
+        for (Operation.Collect rent : all.stream()
+                .sorted(Comparator.comparingLong(each -> each.month().orElse(0)))
+                .toList()) {
             // A payer who has enough for one month pays the older.
-            while (!flights.isEmpty() && (flights.size() == MAX_IN_FLIGHT || !flights.getFirst().rent.month().equals(rent.month()))) {
+            while (!flights.isEmpty()
+                    && (flights.size() == MAX_IN_FLIGHT
+                            || !flights.getFirst().rent.month().equals(rent.month()))) {
                 if (!land(flights.removeFirst())) {
                     flights.forEach(this::land);
                     return;
@@ -41,7 +45,8 @@ record Volley(LedgerClient client, Member member, Outbox.Collecting listener) {
             if (fate instanceof Fate.Applied(Receipt receipt)) {
                 listener.applied(new Sent(flight.action, receipt, false));
             } else {
-                listener.failed(flight.rent, new OutboxException(new OutboxException.NeverApplied(flight.action, fate)));
+                listener.failed(
+                        flight.rent, new OutboxException(new OutboxException.NeverApplied(flight.action, fate)));
             }
             return true;
         } catch (OutboxException e) {

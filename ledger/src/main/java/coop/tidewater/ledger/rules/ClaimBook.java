@@ -1,14 +1,14 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
-import java.util.List;
-import coop.tidewater.protocol.access.Mandate;
-import java.util.Map;
-import coop.tidewater.protocol.access.Months;
-import java.util.Optional;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** The one place where a claim is written, so that both parties' trees agree with each other and with what is charged. Keys are the creditor's. */
 final class ClaimBook {
@@ -42,21 +42,27 @@ final class ClaimBook {
             return Optional.empty();
         }
         Optional<Claim> open = trees.of(Sorts.CLAIMS, creditor).get(key);
-        return open.isPresent() || key.isOfRent() ? open : trees.of(Sorts.SETTLED, creditor).get(key);
+        return open.isPresent() || key.isOfRent()
+                ? open
+                : trees.of(Sorts.SETTLED, creditor).get(key);
     }
 
     /** The open ones with that key's party and name. */
     List<Map.Entry<ClaimKey, Claim>> named(long creditor, ClaimKey key) {
         return mayHaveAny(creditor)
-                ? trees.of(Sorts.CLAIMS, creditor).from(key.withSlot(0), MAX_OF_ONE_NAME, key::hasNameOf).entries()
+                ? trees.of(Sorts.CLAIMS, creditor)
+                        .from(key.withSlot(0), MAX_OF_ONE_NAME, key::hasNameOf)
+                        .entries()
                 : List.of();
     }
 
     int countOffers(long creditor, long debtor, int most) {
-        return trees.of(Sorts.OFFERS, debtor).from(ClaimKey.firstOf(creditor), most, key -> key.party() == creditor).entries().size();
+        return trees.of(Sorts.OFFERS, debtor)
+                .from(ClaimKey.firstOf(creditor), most, key -> key.party() == creditor)
+                .entries()
+                .size();
     }
 
-    
     boolean hasRoom(long holder, long bytes) {
         return meter.limitsOf(accounts.get(holder).orElseThrow()).allow(bytes);
     }
@@ -86,7 +92,11 @@ final class ClaimBook {
 
     /** Writes down the months that a rent owes through that one, where they have no claim yet. */
     void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
-        Months.owed(rent.nextMonth(), lastMonth).forEach(month -> keepOwed(rent.recipient(), ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month)), Claim.ofRent(rent.name(), rent.amount(), month)));
+        Months.owed(rent.nextMonth(), lastMonth)
+                .forEach(month -> keepOwed(
+                        rent.recipient(),
+                        ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month)),
+                        Claim.ofRent(rent.name(), rent.amount(), month)));
     }
 
     /** Whoever brought a claim about answers for its room: the creditor for an invoice, and the debtor for a rent or a refund. */
@@ -94,7 +104,8 @@ final class ClaimBook {
         Optional<Claim> value = Optional.of(claim).filter(_ -> isThere);
         trees.of(claim.isOpen() ? Sorts.CLAIMS : Sorts.SETTLED, creditor).set(key, value);
         if (claim.isOpen() && key.party() != ClaimKey.ANYBODY) {
-            trees.of(claim.consent() == Claim.Consent.ACCEPTED ? Sorts.DEBTS : Sorts.OFFERS, key.party()).set(key.withParty(creditor), value);
+            trees.of(claim.consent() == Claim.Consent.ACCEPTED ? Sorts.DEBTS : Sorts.OFFERS, key.party())
+                    .set(key.withParty(creditor), value);
         }
         meter.hold(key.slot() == ClaimKey.INVOICE ? creditor : key.party(), (isThere ? 1 : -1) * Prices.of(claim));
     }

@@ -1,19 +1,17 @@
 package coop.tidewater.ledger.rules;
 
-import java.util.function.Function;
-
 import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.access.Voter;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
-import java.util.function.Consumer;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.state.Account;
 import java.util.Optional;
-import coop.tidewater.protocol.action.Verdict;
-import coop.tidewater.protocol.access.Voter;
+import java.util.function.Function;
 
 /** Making and ending claims (docs/MONEY.md). None of it moves a credit: {@link PaymentRules} pays them. */
 final class ClaimRules {
@@ -43,7 +41,9 @@ final class ClaimRules {
 
     Verdict change(ActingAccount signer, long number, ClaimChange change) {
         Account account = accounts.get(number).orElse(null);
-        if (account == null || (change.party() != ClaimKey.ANYBODY && accounts.get(change.party()).isEmpty())) {
+        if (account == null
+                || (change.party() != ClaimKey.ANYBODY
+                        && accounts.get(change.party()).isEmpty())) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
         Access access = account.accessAt(timeMillis);
@@ -55,7 +55,9 @@ final class ClaimRules {
             return Verdict.PAYER_LOCKED;
         }
         Plan plan = plan(number, change, signer.actionId());
-        Verdict verdict = plan.verdict == Verdict.DONE && access.board().areOfficers() && change.deed().concedes()
+        Verdict verdict = plan.verdict == Verdict.DONE
+                        && access.board().areOfficers()
+                        && change.deed().concedes()
                 ? vote(signer, number, new Motion.OfClaim(change))
                 : plan.verdict;
         if (verdict == Verdict.DONE) {
@@ -85,6 +87,10 @@ final class ClaimRules {
         if (bill.party() == creditor) {
             return Plan.refused(Verdict.UNFIT_CHANGE);
         }
+        if (bill.party() != ClaimKey.ANYBODY
+                && accounts.get(bill.party()).orElseThrow().isClosed()) {
+            return Plan.refused(Verdict.ACCOUNT_CLOSED);
+        }
         if (claims.find(creditor, bill.key()).isPresent()) {
             return Plan.refused(Verdict.CLAIM_EXISTS);
         }
@@ -93,7 +99,9 @@ final class ClaimRules {
         }
         long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
         var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
-        return claims.hasRoom(creditor, Prices.of(invoice)) ? putting(creditor, bill.key(), invoice) : Plan.refused(Verdict.OVER_BUDGET);
+        return claims.hasRoom(creditor, Prices.of(invoice))
+                ? putting(creditor, bill.key(), invoice)
+                : Plan.refused(Verdict.OVER_BUDGET);
     }
 
     /** What is accepted stays owed. */
@@ -101,7 +109,8 @@ final class ClaimRules {
         ClaimKey key = answer.key().withParty(debtor);
         return claims.find(answer.party(), key)
                 .filter(invoice -> invoice.amount() == answer.amount())
-                .filter(invoice -> invoice.isOpen() && (invoice.consent() == Claim.Consent.OFFERED || invoice.consent() == consent))
+                .filter(invoice -> invoice.isOpen()
+                        && (invoice.consent() == Claim.Consent.OFFERED || invoice.consent() == consent))
                 .map(invoice -> putting(answer.party(), key, invoice.withConsent(consent)))
                 .orElseGet(() -> Plan.refused(Verdict.NO_SUCH_CLAIM));
     }
@@ -109,7 +118,10 @@ final class ClaimRules {
     private Plan forgive(long creditor, ClaimChange change) {
         ClaimKey key = change.key();
         if (key.party() == ClaimKey.ANYBODY) {
-            return forgive(claims.find(creditor, key).filter(Claim::isOpen), change.amount(), rest -> putting(creditor, key, rest));
+            return forgive(
+                    claims.find(creditor, key).filter(Claim::isOpen),
+                    change.amount(),
+                    rest -> putting(creditor, key, rest));
         }
         DebtBook book = debts.of(key.party());
         return key.party() == creditor
@@ -150,7 +162,9 @@ final class ClaimRules {
                 Claim.Consent.ACCEPTED,
                 Claim.dayAt(timeMillis),
                 0);
-        return claims.hasRoom(seller, Prices.of(owed)) ? putting(refund.party(), key, owed) : Plan.refused(Verdict.OVER_BUDGET);
+        return claims.hasRoom(seller, Prices.of(owed))
+                ? putting(refund.party(), key, owed)
+                : Plan.refused(Verdict.OVER_BUDGET);
     }
 
     private Plan putting(long creditor, ClaimKey key, Claim claim) {

@@ -1,7 +1,6 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.access.Months;
-
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Salt;
 import java.security.MessageDigest;
@@ -18,7 +17,7 @@ public final class Conversion {
     }
 
     /** The first salts come from a secret that nobody knows who does not know all accounts. */
- public static void run(Records records, long timeMillis) {
+    public static void run(Records records, long timeMillis) {
         MessageDigest all = Hash.newDigest();
         var trees = new TreeConversion(records, Months.earliestAt(timeMillis));
         trees.fill(old -> all.update(old.bytes()));

@@ -1,22 +1,22 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.access.Collected;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.access.Collected;
+import coop.tidewater.protocol.state.Account;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import coop.tidewater.protocol.access.Mandate;
 import java.util.Map;
-import coop.tidewater.protocol.access.Months;
 import java.util.Objects;
 import java.util.Optional;
-import coop.tidewater.protocol.action.PaymentName;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import coop.tidewater.protocol.action.Verdict;
+import java.util.stream.Stream;
 
 /**
  * What one account owes, as it will stand after the payments that are noted here. Nothing changes until it is {@linkplain #save saved}.
@@ -85,7 +85,9 @@ final class DebtBook {
         // Or a landlord could catch the rent with an invoice of its name, and collect it as well.
         SortedMap<ClaimKey, Claim> owed = rent.isPresent() || !months.isEmpty() ? months : all;
         if (owed.isEmpty()) {
-            return rent.map(this::isPaidForNow).orElseGet(() -> wasPaid(creditor, named)) ? Verdict.ALREADY_PAID : Verdict.NO_SUCH_CLAIM;
+            return rent.map(this::isPaidForNow).orElseGet(() -> wasPaid(creditor, named))
+                    ? Verdict.ALREADY_PAID
+                    : Verdict.NO_SUCH_CLAIM;
         }
         var paid = new TreeMap<ClaimKey, Claim>();
         long rest = amount;
@@ -103,7 +105,8 @@ final class DebtBook {
 
     /** An open one, written down or not. */
     Optional<Claim> find(long creditor, String name, ClaimKey key) {
-        return Optional.ofNullable(openUnder(creditor, key.withSlot(0), rentCalled(name, creditor)).get(key));
+        return Optional.ofNullable(
+                openUnder(creditor, key.withSlot(0), rentCalled(name, creditor)).get(key));
     }
 
     /** For one that was found here. */
@@ -118,13 +121,17 @@ final class DebtBook {
         if (key.isOfRent()) {
             hasSettledAMonth = true;
             collected = collected.with(claim.name(), creditor, key.month());
-            rentCalled(claim.name(), creditor).filter(rent -> rent.isDueIn(key.month())).ifPresent(rent -> {
-                ofName.subMap(key.withSlot(ClaimKey.slotOf(rent.nextMonth())), key)
-                        .forEach((passedOver, owed) -> noted.put(new Place(creditor, passedOver), owed));
-                // Version 1 let an account have one payment under two spellings.
-                access = access.withMonthlies(
-                        each -> each.amount() == rent.amount() && isCalled(each, rent.name(), creditor) ? each.notBefore(key.month() + 1) : each);
-            });
+            rentCalled(claim.name(), creditor)
+                    .filter(rent -> rent.isDueIn(key.month()))
+                    .ifPresent(rent -> {
+                        ofName.subMap(key.withSlot(ClaimKey.slotOf(rent.nextMonth())), key)
+                                .forEach((passedOver, owed) -> noted.put(new Place(creditor, passedOver), owed));
+                        // Version 1 let an account have one payment under two spellings.
+                        access = access.withMonthlies(
+                                each -> each.amount() == rent.amount() && isCalled(each, rent.name(), creditor)
+                                        ? each.notBefore(key.month() + 1)
+                                        : each);
+                    });
         }
     }
 
@@ -138,10 +145,19 @@ final class DebtBook {
 
     /** Paying whole months, the oldest first, needs none. */
     boolean hasRoom() {
-        return noted.isEmpty() || claims.hasRoom(debtor, noted.entrySet().stream()
-                .filter(each -> each.getValue().isOpen() && claims.find(each.getKey().creditor, each.getKey().key).isEmpty())
-                .mapToLong(each -> Prices.of(each.getValue()))
-                .sum());
+        return noted.isEmpty()
+                || claims.hasRoom(
+                        debtor,
+                        noted.entrySet().stream()
+                                .filter(each -> each.getValue().isOpen()
+                                        && claims.find(each.getKey().creditor, each.getKey().key)
+                                                .isEmpty())
+                                .mapToLong(each -> Prices.of(each.getValue()))
+                                .sum());
+    }
+
+    boolean paysAClaim() {
+        return !noted.isEmpty();
     }
 
     void save() {
@@ -158,7 +174,9 @@ final class DebtBook {
             // One that is held may be a thief's, so its past months are owed only once it is confirmed.
             rent.map(found -> found.held() ? found.notBefore(Months.earliestAt(timeMillis)) : found)
                     .ifPresent(found -> Months.owed(found.nextMonth(), Months.latestAt(timeMillis))
-                            .forEach(month -> all.put(named.withSlot(ClaimKey.slotOf(month)), Claim.ofRent(found.name(), found.amount(), month))));
+                            .forEach(month -> all.put(
+                                    named.withSlot(ClaimKey.slotOf(month)),
+                                    Claim.ofRent(found.name(), found.amount(), month))));
             claims.named(creditor, named).forEach(written -> all.put(written.getKey(), written.getValue()));
             return all;
         });
@@ -173,14 +191,18 @@ final class DebtBook {
     private boolean wasPaid(long creditor, ClaimKey named) {
         return Stream.of(named.withSlot(ClaimKey.INVOICE), named.withSlot(ClaimKey.REFUND))
                 .anyMatch(key -> noted.containsKey(new Place(creditor, key))
-                        || claims.find(creditor, key).filter(ended -> ended.consent() != Claim.Consent.DECLINED).isPresent());
+                        || claims.find(creditor, key)
+                                .filter(ended -> ended.consent() != Claim.Consent.DECLINED)
+                                .isPresent());
     }
 
     /** The exact spelling comes first. */
     private Optional<Mandate.Monthly> rentCalled(String name, long creditor) {
         return access.mandates().isEmpty()
                 ? Optional.empty()
-                : access.monthlies().filter(rent -> isCalled(rent, name, creditor)).reduce((first, next) -> next.name().equals(name) ? next : first);
+                : access.monthlies()
+                        .filter(rent -> isCalled(rent, name, creditor))
+                        .reduce((first, next) -> next.name().equals(name) ? next : first);
     }
 
     private boolean isCalled(Mandate.Monthly rent, String name, long creditor) {

@@ -1,9 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.ClaimKey;
-
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -11,6 +7,9 @@ import coop.tidewater.protocol.access.Voter;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.state.Account;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ final class PaymentRules {
     private final long timeMillis;
 
     PaymentRules(Records records, RequestBook requests, DebtBook.Opener debts, PayRuns runs, long timeMillis) {
- this.debts = debts;
+        this.debts = debts;
         this.runs = runs;
         this.records = records;
         this.accounts = records.accounts();
@@ -41,8 +40,9 @@ final class PaymentRules {
     }
 
     Verdict transfer(ActingAccount payer, Operation.Transfer transfer) {
-        if (payer.account().extended().isEmpty() && (transfer.reference().isEmpty() || !debts.claims().mayHaveAny(transfer.recipient()))) {
-            return move(payer.number(), transfer.recipient(), transfer.amount());
+        if (payer.account().extended().isEmpty()
+                && (transfer.reference().isEmpty() || !debts.claims().mayHaveAny(transfer.recipient()))) {
+            return move(payer.number(), transfer.recipient(), transfer.amount(), false);
         }
         DebtBook book = debts.of(payer.number());
         return book.access().board().areOfficers() ? Verdict.NO_MANDATE : pay(payer.number(), book, transfer, false);
@@ -79,7 +79,7 @@ final class PaymentRules {
         if (request.amount() > invoice.left()) {
             return invoice.isOpen() ? Verdict.BEYOND_CLAIM : Verdict.ALREADY_PAID;
         }
-        Verdict verdict = move(payer, request.recipient(), request.amount());
+        Verdict verdict = move(payer, request.recipient(), request.amount(), true);
         if (verdict == Verdict.DONE) {
             debts.claims().put(request.recipient(), key, invoice.withPayment(request.amount()));
         }
@@ -122,7 +122,8 @@ final class PaymentRules {
         if (code.filter(given -> given.debtor() != asked.treasury()).isPresent()) {
             return Verdict.NO_SUCH_CLAIM;
         }
-        Operation.PayRequest dated = code.isPresent() ? asRequest(asked.invoice().transfer()) : asked.invoice();
+        Operation.PayRequest dated =
+                code.isPresent() ? asRequest(asked.invoice().transfer()) : asked.invoice();
         return once(asked.treasury(), dated, () -> payIfCarried(asked, consent.access(), code.isPresent()));
     }
 
@@ -218,7 +219,8 @@ final class PaymentRules {
         }
         Access access = payer.get().accessAt(timeMillis);
         if (!(access.mandate(wanted.name()).orElse(null) instanceof Mandate.Monthly mandate)
-                || mandate.recipient() != wanted.recipient() || mandate.amount() < wanted.amount()
+                || mandate.recipient() != wanted.recipient()
+                || mandate.amount() < wanted.amount()
                 || (signer.number() != wanted.payer() && signer.number() != wanted.recipient())) {
             return Verdict.NO_MANDATE;
         }
@@ -244,22 +246,25 @@ final class PaymentRules {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
             accounts.set(wanted.payer(), payer.get());
             // So it stays owed, even if the mandate ends in this month.
- debts.claims().put(mandate.recipient(), key, owed);
- return Verdict.PAYER_SHORT;
+            debts.claims().put(mandate.recipient(), key, owed);
+            return Verdict.PAYER_SHORT;
         }
         return verdict;
     }
 
-    private Verdict move(long payer, long recipient, long amount, DebtBook book) { Verdict verdict = book.hasRoom() ? move(payer, recipient, amount) : Verdict.OVER_BUDGET;
+    private Verdict move(long payer, long recipient, long amount, DebtBook book) {
+        Verdict verdict = book.hasRoom() ? move(payer, recipient, amount, book.paysAClaim()) : Verdict.OVER_BUDGET;
         if (verdict == Verdict.DONE) {
             book.save();
         }
         return verdict;
     }
 
-    private Verdict move(long payer, long recipient, long amount) {
-        if (accounts.get(recipient).isEmpty()) {
-            return Verdict.NO_SUCH_ACCOUNT;
+    /** @param isOwed only then does a closed account take it */
+    private Verdict move(long payer, long recipient, long amount, boolean isOwed) {
+        Optional<Account> payee = accounts.get(recipient);
+        if (payee.isEmpty() || (payee.get().isClosed() && !isOwed)) {
+            return payee.isEmpty() ? Verdict.NO_SUCH_ACCOUNT : Verdict.ACCOUNT_CLOSED;
         }
         if (!CreditRules.canPay(accounts.get(payer).orElseThrow(), amount, records)) {
             return Verdict.INSUFFICIENT_FUNDS;

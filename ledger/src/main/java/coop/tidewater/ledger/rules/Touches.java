@@ -1,19 +1,19 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.access.Months;
-
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SetCreditLimit;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PaidRequests;
@@ -67,8 +67,15 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         Stream.of(ofRun(signer, batch.run().name())),
                         Stream.concat(ofRows(signer, batch), ofRents(signer, batch.rows())));
             case Operation.Collect rent ->
-                all(ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount()))), ofAnyClaim(rent.recipient(), rent.payer(), rent.name()));
-            case Operation.ChangeClaim(long own, ClaimChange change) -> ofChange(own, change).toList();
+                all(
+                        ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount()))),
+                        ofAnyClaim(rent.recipient(), rent.payer(), rent.name()));
+            case Operation.ChangeClaim(long own, ClaimChange change) ->
+                ofChange(own, change).toList();
+            case Depart wanted ->
+                accounts.apply(wanted.account())
+                        .map(found -> ofDeparture(wanted, found))
+                        .orElse(List.of());
             case Operation.Join(long space) -> ofMember(signer, signer, space, Sorts.LISTINGS);
             case Operation.Leave(long space) -> ofMember(signer, signer, space, Sorts.LISTINGS, Sorts.MODERATORS);
             case Operation.Invite(long space, long guest) -> ofMember(signer, guest, space, Sorts.LISTINGS);
@@ -107,27 +114,48 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         ofRequest(payer, request),
                         ofRun(payer, request.reference()),
                         at(Sorts.REQUESTS_SUMMARY, payer, true)),
-                ofNamed(ClaimCode.in(request.madeSecond()).map(ClaimCode::debtor).orElse(payer), request.transfer()));
+                ofNamed(
+                        ClaimCode.in(request.madeSecond())
+                                .map(ClaimCode::debtor)
+                                .orElse(payer),
+                        request.transfer()));
+    }
+
+    private List<Touch> ofDeparture(Depart wanted, Account account) {
+        long number = wanted.account();
+        return all(
+                Stream.of(
+                        at(Sorts.ACCOUNTS, account.coop(), number),
+                        at(Sorts.ACCOUNTS, wanted.coop().orElse(account.coop()), number),
+                        at(Sorts.REQUESTS_SUMMARY, number, true)),
+                Stream.concat(ofCreditLine(number), ofAllNamedBy(number)));
     }
 
     private Stream<Touch> ofNamed(long debtor, Operation.Transfer payment) {
-        return Stream.concat(ofRents(debtor, List.of(payment)), ofAnyClaim(payment.recipient(), debtor, payment.reference()));
+        return Stream.concat(
+                ofRents(debtor, List.of(payment)), ofAnyClaim(payment.recipient(), debtor, payment.reference()));
     }
 
     private Stream<Touch> ofChange(long own, ClaimChange change) {
         long party = change.party();
         return switch (change.deed()) {
-            case BILL -> Stream.concat(
-                    ofClaim(own, party, change.name()),
-                    Stream.of(from(Sorts.OFFERS, party, () -> ClaimKey.firstOf(own), ClaimRules.MAX_OFFERS)).filter(_ -> party != ClaimKey.ANYBODY));
+            case BILL ->
+                Stream.concat(
+                        ofClaim(own, party, change.name()),
+                        Stream.of(from(Sorts.OFFERS, party, () -> ClaimKey.firstOf(own), ClaimRules.MAX_OFFERS))
+                                .filter(_ -> party != ClaimKey.ANYBODY));
             case ACCEPT, DECLINE -> ofClaim(party, own, change.name());
-            case FORGIVE -> Stream.concat(ofClaim(own, party, change.name()), ofRents(party, List.of(new Operation.Transfer(own, 1))));
+            case FORGIVE ->
+                Stream.concat(
+                        ofClaim(own, party, change.name()), ofRents(party, List.of(new Operation.Transfer(own, 1))));
             case REFUND -> Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
         };
     }
 
     private Stream<Touch> ofAnyClaim(long creditor, long debtor, String name) {
-        return accounts.apply(creditor).filter(Account::isCreditor).isPresent() ? ofClaim(creditor, debtor, name) : Stream.empty();
+        return accounts.apply(creditor).filter(Account::isCreditor).isPresent()
+                ? ofClaim(creditor, debtor, name)
+                : Stream.empty();
     }
 
     private Stream<Touch> ofClaim(long creditor, long debtor, String name) {
@@ -142,7 +170,11 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         from(Sorts.SETTLED, creditor, creditors, ClaimBook.SETTLED_SAMPLE),
                         from(Sorts.DEBTS, debtor, debtors, 0),
                         from(Sorts.OFFERS, debtor, debtors, 0))
-                .limit(found.flatMap(Account::tree).isPresent() && find(creditor).isPresent() ? 4 : 2);
+                .limit(
+                        found.flatMap(Account::tree).isPresent()
+                                        && find(creditor).isPresent()
+                                ? 4
+                                : 2);
     }
 
     private Optional<Account> find(long account) {
@@ -195,18 +227,25 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 .flatMap(access -> Stream.concat(
                         Office.in(access).keySet().stream().map(trustee -> at(Sorts.WARDS, trustee, account)),
                         access.monthlies().flatMap(rent -> ofEnding(account, rent))));
- }
+    }
 
-private Stream<Touch> ofEnding(long payer, Mandate.Monthly rent) {
+    private Stream<Touch> ofEnding(long payer, Mandate.Monthly rent) {
         return Stream.concat(
                 Stream.of(at(Sorts.TENANTS, rent.recipient(), payer)),
-                rent.isDueIn(Months.earliestAt(timeMillis) - 1) ? ofClaim(rent.recipient(), payer, rent.name()) : Stream.empty());
+                rent.isDueIn(Months.earliestAt(timeMillis) - 1)
+                        ? ofClaim(rent.recipient(), payer, rent.name())
+                        : Stream.empty());
     }
 
     private Stream<Touch> ofRows(long payer, Operation.PayBatch batch) {
         return batch.rows().stream()
                 .filter(row -> !row.reference().isEmpty())
-                .flatMap(row -> Stream.concat(Stream.of(ofRequest( payer, new Operation.PayRequest(row.recipient(), row.amount(), row.reference(), timeMillis / 1000))), ofAnyClaim(row.recipient(), payer, row.reference())));
+                .flatMap(row -> Stream.concat(
+                        Stream.of(ofRequest(
+                                payer,
+                                new Operation.PayRequest(
+                                        row.recipient(), row.amount(), row.reference(), timeMillis / 1000))),
+                        ofAnyClaim(row.recipient(), payer, row.reference())));
     }
 
     @SafeVarargs

@@ -2,7 +2,6 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
-
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
@@ -44,7 +43,7 @@ final class TreeConversion {
 
     private final Records records;
     private final Trees trees;
- private final long month;
+    private final long month;
     private final long[] heldBytes;
     /** By the old prices. What is left of an account's old usage is for the spaces that it founded, which nothing else records. */
     private final long[] explainedBytes;
@@ -53,7 +52,7 @@ final class TreeConversion {
     private final List<LongStream.Builder> members;
 
     TreeConversion(Records records, long month) {
- this.month = month;
+        this.month = month;
         this.members = Stream.generate(LongStream::builder)
                 .limit(records.spaces().count())
                 .toList();
@@ -112,7 +111,9 @@ final class TreeConversion {
     private void list(long number, Consumer<Account> seen) {
         Account old = records.accounts().get(number).orElseThrow();
         seen.accept(old);
-        Account account = old.extended().map(access -> old.withAccess(withoutArrears(access))).orElse(old);
+        Account account = old.extended()
+                .map(access -> old.withAccess(withoutArrears(access)))
+                .orElse(old);
         Roles inRecord = Roles.NONE;
         for (Map.Entry<Long, Role> held : account.roles().bySpace().entrySet()) {
             Role role = held.getValue();
@@ -135,7 +136,8 @@ final class TreeConversion {
     /** Under version 1 a missed month was paid by hand or not at all, and the ledger cannot know which. Two spellings of one rent go on together. */
     private Access withoutArrears(Access access) {
         return access.withMonthlies(rent -> rent.notBefore(access.monthlies()
-                .filter(twin -> twin.isFor(rent.name(), rent.recipient(), rent.amount()) && twin.nextMonth() == month + 1)
+                .filter(twin ->
+                        twin.isFor(rent.name(), rent.recipient(), rent.amount()) && twin.nextMonth() == month + 1)
                 .mapToLong(Mandate.Monthly::nextMonth)
                 .findAny()
                 .orElse(month)));

@@ -56,7 +56,9 @@ final class Ballot {
         }
         boolean resigns = motion.equals(new Motion.Revoke(access.keys().get(voter)))
                 && access.votes().isEmpty();
-        return access.isAlone() || resigns || motion instanceof Motion.Grant;
+        return access.isAlone()
+                || resigns
+                || (motion instanceof Motion.Grant(Mandate granted) && !(granted instanceof Mandate.Departure));
     }
 
     private Access countOfficers(Access access, Motion motion) {

@@ -5,16 +5,18 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
- * Leave to make payments that are fixed or bounded beforehand. It belongs to the
+ * Leave to make payments that are fixed or bounded beforehand, or to quit the co-op. It belongs to the
  * account, and outlives the key that it names.
  */
 public sealed interface Mandate {
@@ -40,6 +42,7 @@ public sealed interface Mandate {
                 new Monthly(PublicKey.decode(in), decodeName(in), in.varint(), in.varint(), in.varint(), kind == 3);
             case 5 ->
                 new Allowance(PublicKey.decode(in), decodeName(in), in.varint(), in.varint(), in.varint(), in.varint());
+            case 6 -> new Departure(PublicKey.decode(in), Departure.decodeCoop(in));
             default -> throw new MalformedException("there is no mandate of kind " + kind);
         };
     }
@@ -129,7 +132,8 @@ public sealed interface Mandate {
             return Months.openAt(timeMillis).filter(this::isDueIn).findFirst();
         }
 
-        public Monthly notBefore(long month) { return new Monthly(key, name, recipient, amount, Math.max(nextMonth, month), held);
+        public Monthly notBefore(long month) {
+            return new Monthly(key, name, recipient, amount, Math.max(nextMonth, month), held);
         }
 
         /** What the owner grants with that key, so that a held mandate goes on. */
@@ -195,6 +199,44 @@ public sealed interface Mandate {
         public void encode(Encoder out) {
             key.encode(out.octet(5));
             out.text(name).varint(bookkeeper).varint(credits).varint(month).varint(spent);
+        }
+    }
+
+    /**
+     * Lets a steward of that co-op admit the account or, without one, lets the account be closed. Unlike the others it is granted only after
+     * the account's delay, and holds only while its key does.
+     */
+    record Departure(PublicKey key, OptionalInt coop) implements Mandate {
+        public static final String NAME = "departure";
+
+        public Departure {
+            require(coop.orElse(0) >= 0 && coop.orElse(0) <= Seat.MAX_ID, "no co-op has such a number");
+        }
+
+        public static OptionalInt decodeCoop(Decoder in) {
+            int coop = in.varint(Seat.MAX_ID + 1) - 1;
+            return coop < 0 ? OptionalInt.empty() : OptionalInt.of(coop);
+        }
+
+        @Override
+        public String name() {
+            return NAME;
+        }
+
+        @Override
+        public boolean held() {
+            return false;
+        }
+
+        @Override
+        public boolean hasTermsOf(Mandate other) {
+            return other instanceof Departure that && coop.equals(that.coop);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(6));
+            out.varint(coop.orElse(-1) + 1L);
         }
     }
 }

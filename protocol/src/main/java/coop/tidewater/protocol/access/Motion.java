@@ -1,8 +1,7 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.claim.ClaimChange;
-
 import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -18,7 +17,10 @@ public sealed interface Motion {
 
     /** Whether it changes only what may be paid, and not who decides. */
     static boolean isOfMandate(Motion motion) {
-        return motion instanceof Grant || motion instanceof Cancel || motion instanceof Pay || motion instanceof OfClaim;
+        return motion instanceof Grant
+                || motion instanceof Cancel
+                || motion instanceof Pay
+                || motion instanceof OfClaim;
     }
 
     /** Whether both would have the same paid, however each spells it. */
@@ -31,7 +33,7 @@ public sealed interface Motion {
                         && moved.amount == asked.amount
                         && PaymentName.same(moved.reference, asked.reference);
             case OfClaim(ClaimChange moved) when other instanceof OfClaim(ClaimChange asked) -> moved.hasTermsOf(asked);
- default -> false;
+            default -> false;
         };
     }
 
@@ -53,7 +55,7 @@ public sealed interface Motion {
             case 7 -> LAPSE;
             case 8 -> new Pay(in.varint(), in.varint(), Mandate.decodeName(in));
             case 9 -> new OfClaim(ClaimChange.decode(in));
- default -> throw new MalformedException("there is no motion of kind " + kind);
+            default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
 

@@ -133,7 +133,8 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         return fitIf(!mandate.held()
                 && (replaced.isPresent() || access.mandates().size() < Access.MAX_MANDATES)
                 && (access.board().areOfficers()
-                        || (mandate instanceof Mandate.Monthly && mandate.key().equals(key))));
+                        || ((mandate instanceof Mandate.Monthly || mandate instanceof Mandate.Departure)
+                                && mandate.key().equals(key))));
     }
 
     /** No read can tell a client this: the month may be paid, and its mandate end, while the vote is on its way. */

@@ -1,7 +1,5 @@
 package coop.tidewater.protocol.action;
 
-import coop.tidewater.protocol.claim.ClaimChange;
-
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +8,7 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Kind.Creates;
 import coop.tidewater.protocol.action.Kind.Funding;
 import coop.tidewater.protocol.action.Kind.Retry;
+import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.proof.StateProof;
@@ -86,6 +85,8 @@ public sealed interface Operation {
 
     sealed interface OfCredit extends Operation permits SetCreditLimit {}
 
+    sealed interface OfMembership extends Operation permits Depart {}
+
     sealed interface InSpace extends Operation {
         long space();
 
@@ -160,7 +161,8 @@ public sealed interface Operation {
                 Expel.KIND,
                 PayRequest.KIND,
                 PayFrom.KIND,
- ChangeClaim.KIND,
+                ChangeClaim.KIND,
+                Depart.KIND,
                 Collect.FOR_A_MONTH,
                 LegacyAttest.KIND,
                 Attest.KIND,
@@ -306,7 +308,12 @@ public sealed interface Operation {
      * treasury {@linkplain ClaimChange.Deed#concedes concedes} takes a quorum, and the approvals before get the verdict <em>approved</em>.
      */
     record ChangeClaim(long account, ClaimChange change) implements Operation {
-        static final Kind KIND = new Kind(100, in -> new ChangeClaim(in.varint(), ClaimChange.decode(in)), Funding.BUSINESS, Retry.SETS, Creates.NOTHING);
+        static final Kind KIND = new Kind(
+                100,
+                in -> new ChangeClaim(in.varint(), ClaimChange.decode(in)),
+                Funding.BUSINESS,
+                Retry.SETS,
+                Creates.NOTHING);
 
         @Override
         public Kind kind() {
@@ -441,7 +448,9 @@ public sealed interface Operation {
         public Vote {
             require(!(motion instanceof Motion.KeepOnly), "a vote for a key must prove possession of it");
             require(!(motion instanceof Motion.Pay), "an invoice is approved by paying it from the treasury");
- require(!(motion instanceof Motion.OfClaim), "a change of a claim is approved by making it for the treasury");
+            require(
+                    !(motion instanceof Motion.OfClaim),
+                    "a change of a claim is approved by making it for the treasury");
         }
 
         @Override

@@ -59,7 +59,7 @@ public enum Verdict {
             52,
             "the change is made already, or names a key that does not fit, or is over a limit on keys, votes or mandates"),
     OVER_BUDGET(53, "the account or its co-op has too little of its memory budget left"),
-    NO_MANDATE(54, "no mandate allows that payment"),
+    NO_MANDATE(54, "no mandate allows that"),
     MANDATE_EXISTS(55, "the account has a mandate of that name already"),
     NOT_DUE(56, "the payment is not due in this month: it is paid already, or its time has not come or is over"),
     PAYER_LOCKED(57, "the payer's account is frozen or locked"),
@@ -80,7 +80,9 @@ public enum Verdict {
     NO_SUCH_CLAIM(100, "there is no such open claim"),
     CLAIM_EXISTS(101, "there is a claim of that name between the two already"),
     BEYOND_CLAIM(102, "that is more than is left of the claim"),
-    TOO_MANY_CLAIMS(103, "that account has 64 of your invoices that it has neither paid nor accepted");
+    TOO_MANY_CLAIMS(103, "that account has 64 of your invoices that it has neither paid nor accepted"),
+    IN_DEBT(104, "the account is below zero, and stays with its co-op until somebody has paid that in"),
+    ACCOUNT_CLOSED(105, "the account is closed");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -1,12 +1,12 @@
 package coop.tidewater.protocol.claim;
 
-import coop.tidewater.protocol.wire.Decoder;
-import java.time.Duration;
-import coop.tidewater.protocol.wire.Encoder;
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
-
-import static coop.tidewater.protocol.wire.MalformedException.require;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.time.Duration;
 
 /**
  * An invoice, a month's rent or a refund. Its {@link ClaimKey} says which, and whose.
@@ -30,7 +30,14 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
     }
 
     public static Claim ofRent(String name, long amount, long month) {
-        return new Claim(name, amount, 0, 0, Consent.ACCEPTED, Months.named(month).atDay(1).toEpochDay(), 0);
+        return new Claim(
+                name,
+                amount,
+                0,
+                0,
+                Consent.ACCEPTED,
+                Months.named(month).atDay(1).toEpochDay(),
+                0);
     }
 
     public static long dayAt(long timeMillis) {
@@ -63,10 +70,22 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
 
     public static Claim decode(Decoder in) {
         return new Claim(
-                Mandate.decodeName(in), in.varint(), in.varint(), in.varint(), in.choice(Consent.values()), in.varint(), in.varint(ClaimCode.MAX_SECRET));
+                Mandate.decodeName(in),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.choice(Consent.values()),
+                in.varint(),
+                in.varint(ClaimCode.MAX_SECRET));
     }
 
     public void encode(Encoder out) {
-        out.text(name).varint(amount).varint(paid).varint(forgiven).choice(consent).varint(day).varint(secret);
+        out.text(name)
+                .varint(amount)
+                .varint(paid)
+                .varint(forgiven)
+                .choice(consent)
+                .varint(day)
+                .varint(secret);
     }
 }

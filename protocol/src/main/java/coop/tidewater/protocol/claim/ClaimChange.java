@@ -1,13 +1,13 @@
 package coop.tidewater.protocol.claim;
 
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
+import static coop.tidewater.protocol.wire.MalformedException.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import static coop.tidewater.protocol.wire.MalformedException.require;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 
 /**
  * All that one party can do to a claim, but pay it. Each says how the claim is to stand, so none does more if it is repeated.
@@ -34,15 +34,20 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
     public ClaimChange {
         Mandate.requireName(name);
         require(amount > 0, "a claim's amount is above zero");
-        require(dueDay >= 0 && dueDay <= (deed == Deed.BILL ? Claim.LAST_DAY : 0), "an invoice is due from 1970 to 9999");
         require(
-                party >= (deed == Deed.BILL || deed == Deed.FORGIVE ? ClaimKey.ANYBODY : 0) && party < Integer.MAX_VALUE,
+                dueDay >= 0 && dueDay <= (deed == Deed.BILL ? Claim.LAST_DAY : 0),
+                "an invoice is due from 1970 to 9999");
+        require(
+                party >= (deed == Deed.BILL || deed == Deed.FORGIVE ? ClaimKey.ANYBODY : 0)
+                        && party < Integer.MAX_VALUE,
                 "that needs the other party's account");
         require(
                 deed == Deed.FORGIVE ? slot >= 0 : slot == (deed == Deed.REFUND ? ClaimKey.REFUND : ClaimKey.INVOICE),
                 "that cannot be done to that kind of claim");
         require(
-                deed != Deed.BILL || (!PaymentName.fold(name).isEmpty() && name.getBytes(UTF_8).length <= Operation.Transfer.MAX_REFERENCE_BYTES),
+                deed != Deed.BILL
+                        || (!PaymentName.fold(name).isEmpty()
+                                && name.getBytes(UTF_8).length <= Operation.Transfer.MAX_REFERENCE_BYTES),
                 "an invoice needs a name of at most 64 bytes, by which it is paid");
     }
 
@@ -78,10 +83,21 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
     }
 
     public static ClaimChange decode(Decoder in) {
-        return new ClaimChange(in.choice(Deed.values()), in.varint() - 1, Mandate.decodeName(in), in.varint(), in.varint(), in.varint());
+        return new ClaimChange(
+                in.choice(Deed.values()),
+                in.varint() - 1,
+                Mandate.decodeName(in),
+                in.varint(),
+                in.varint(),
+                in.varint());
     }
 
     public void encode(Encoder out) {
-        out.choice(deed).varint(party + 1).text(name).varint(slot).varint(amount).varint(dueDay);
+        out.choice(deed)
+                .varint(party + 1)
+                .text(name)
+                .varint(slot)
+                .varint(amount)
+                .varint(dueDay);
     }
 }

@@ -18,7 +18,8 @@ public record ClaimCode(long debtor, int secret) {
 
     public static Optional<ClaimCode> in(long madeSecond) {
         return madeSecond / LEAST == 1
-                ? Optional.of(new ClaimCode(Integer.toUnsignedLong((int) madeSecond) - 1, (int) (madeSecond >> Integer.SIZE) & MAX_SECRET))
+                ? Optional.of(new ClaimCode(
+                        Integer.toUnsignedLong((int) madeSecond) - 1, (int) (madeSecond >> Integer.SIZE) & MAX_SECRET))
                 : Optional.empty();
     }
 

@@ -1,12 +1,12 @@
 package coop.tidewater.protocol.claim;
 
-import java.util.Comparator;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Comparator;
 import java.util.function.Function;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.tree.Sort;
 
 /**
  * Where a claim lies in one party's tree. Those of one party and name lie together, a rent's oldest month first.
@@ -28,7 +28,8 @@ public record ClaimKey(long party, long mark, long slot) implements Comparable<C
             .thenComparingLong(ClaimKey::slot);
 
     public static ClaimKey of(long party, String name, long slot) {
-        return new ClaimKey(party, Hash.of(new Encoder().text(PaymentName.fold(name))).first(), slot);
+        return new ClaimKey(
+                party, Hash.of(new Encoder().text(PaymentName.fold(name))).first(), slot);
     }
 
     public static ClaimKey firstOf(long party) {

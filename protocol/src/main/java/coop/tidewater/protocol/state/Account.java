@@ -48,8 +48,9 @@ public record Account(
     private static final int HAS_TREE = 128;
     private static final int HAS_CREDIT = 256;
     private static final int CREDITOR = 512;
-    private static final int TRAITS = CREDITOR;
-    private static final int ALL_FLAGS = 1023;
+    private static final int CLOSED = 1024;
+    private static final int TRAITS = CREDITOR | CLOSED;
+    private static final int ALL_FLAGS = 2047;
 
     /**
      * The parts that an account may lack, and that then cost nothing. An ordinary transfer changes none.
@@ -65,9 +66,17 @@ public record Account(
             Collected collected,
 
             OptionalLong openedWith,
-            Optional<TreeRoot> tree, Optional<CreditLine> creditLine, int traits) {
+            Optional<TreeRoot> tree,
+            Optional<CreditLine> creditLine,
+            int traits) {
         static final Extras NONE = new Extras(
-                Optional.empty(), List.of(), Collected.NONE, OptionalLong.empty(), Optional.empty(), Optional.empty(), 0);
+                Optional.empty(),
+                List.of(),
+                Collected.NONE,
+                OptionalLong.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                0);
 
         private int flags() {
             return (extended.isPresent() ? EXTENDED : 0)
@@ -75,7 +84,8 @@ public record Account(
                     | (collected.marks().isEmpty() ? 0 : HAS_PAID_MONTHLY)
                     | (openedWith.isPresent() ? HAS_CHANGED_KEY : 0)
                     | (tree.isPresent() ? HAS_TREE : 0)
-                    | (creditLine.isPresent() ? HAS_CREDIT : 0) | traits;
+                    | (creditLine.isPresent() ? HAS_CREDIT : 0)
+                    | traits;
         }
 
         private static Extras decode(
@@ -87,7 +97,9 @@ public record Account(
                             (flags & GUARDS) != 0 ? in.list(MAX_WARDS, Decoder::varint) : List.of(),
                             (flags & HAS_PAID_MONTHLY) != 0 ? Collected.decode(in) : Collected.NONE,
                             openedWith,
-                            (flags & HAS_TREE) != 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(), creditLine, flags & TRAITS);
+                            (flags & HAS_TREE) != 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
+                            creditLine,
+                            flags & TRAITS);
         }
 
         private void encode(Encoder out) {
@@ -186,11 +198,15 @@ public record Account(
     }
 
     public Account withWards(List<Long> newWards) {
-        return with(key, new Extras(extended(), newWards, collected(), extras.openedWith, tree(), creditLine(), extras.traits));
+        return with(
+                key,
+                new Extras(extended(), newWards, collected(), extras.openedWith, tree(), creditLine(), extras.traits));
     }
 
     public Account withCollected(Collected newCollected) {
-        return with(key, new Extras(extended(), wards(), newCollected, extras.openedWith, tree(), creditLine(), extras.traits));
+        return with(
+                key,
+                new Extras(extended(), wards(), newCollected, extras.openedWith, tree(), creditLine(), extras.traits));
     }
 
     @Override
@@ -199,7 +215,9 @@ public record Account(
     }
 
     public Account withTree(Optional<TreeRoot> root) {
-        return with(key, new Extras(extended(), wards(), collected(), extras.openedWith, root, creditLine(), extras.traits));
+        return with(
+                key,
+                new Extras(extended(), wards(), collected(), extras.openedWith, root, creditLine(), extras.traits));
     }
 
     public Optional<CreditLine> creditLine() {
@@ -235,6 +253,23 @@ public record Account(
 
     public Account asCreditor() {
         return withTraits(extras.traits | CREDITOR);
+    }
+
+    /** It is no co-op's member, though its last one still answers for its room. It can pay out what it has, and little else. */
+    public boolean isClosed() {
+        return (extras.traits & CLOSED) != 0;
+    }
+
+    public Account closed() {
+        return dismissed().withTraits(extras.traits | CLOSED);
+    }
+
+    /** As an ordinary member of that co-op, with the {@linkplain #openingMark opening mark} that it had. */
+    public Account movedTo(int newCoop) {
+        OptionalLong openedWith = OptionalLong.of(extras.openedWith.orElse(markOf(key)) ^ coop ^ newCoop);
+        var moved =
+                new Extras(extended(), wards(), collected(), openedWith, tree(), creditLine(), extras.traits & ~CLOSED);
+        return new Account(key, newCoop, salt, false, frozen, balance, used, roles, usage, lines, moved);
     }
 
     private Account withTraits(int traits) {

@@ -1,7 +1,5 @@
 package coop.tidewater.protocol.tree;
 
-import java.util.function.Predicate;
-
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** The entries of one sort in one tree. */
 public record Entries<K, V>(Sort<K, V> sort, OwnerTree tree) {

@@ -1,10 +1,9 @@
 package coop.tidewater.protocol.tree;
 
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimKey;
-
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.CreditLine;
@@ -87,7 +86,12 @@ public final class Sorts {
 
     private static final List<Sort<?, ?>> ALL = List.of(
             MORE_ROLES,
-            TENANTS, CLAIMS, DEBTS, OFFERS, SETTLED, WARDS,
+            TENANTS,
+            CLAIMS,
+            DEBTS,
+            OFFERS,
+            SETTLED,
+            WARDS,
             RUNS,
             REQUESTS_SUMMARY,
             REQUESTS,
@@ -109,7 +113,11 @@ public final class Sorts {
     }
 
     private static Sort<ClaimKey, Claim> ofClaims(int tag) {
-        return new Sort<>(tag, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), new Format<>(Claim::decode, Claim::encode));
+        return new Sort<>(
+                tag,
+                Owner.Kind.ACCOUNT,
+                new Format<>(ClaimKey::decode, ClaimKey::encode),
+                new Format<>(Claim::decode, Claim::encode));
     }
 
     private static <V> Sort<Long, V> byNumber(

@@ -1,14 +1,12 @@
 package coop.tidewater.node.api.json;
 
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimKey;
-import java.time.LocalDate;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
@@ -34,6 +32,7 @@ import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.tree.Entries;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +84,20 @@ final class JsonRecords {
     /** Of a list by account, or of claims. */
     private static ObjectNode range(Entries.Range<?, ?> range) {
         return Json.object()
-                .put("next", range.next().map(next -> next instanceof ClaimKey key ? Json.hex(key::encode) : AccountName.of((Long) next)).orElse(null))
-                .set("entries", Json.array(range.entries(), entry -> entry.getKey() instanceof ClaimKey key
-                        ? claim(key, (Claim) entry.getValue())
-                        : entry((Long) entry.getKey(), entry.getValue())));
+                .put(
+                        "next",
+                        range.next()
+                                .map(next -> next instanceof ClaimKey key
+                                        ? Json.hex(key::encode)
+                                        : AccountName.of((Long) next))
+                                .orElse(null))
+                .set(
+                        "entries",
+                        Json.array(
+                                range.entries(),
+                                entry -> entry.getKey() instanceof ClaimKey key
+                                        ? claim(key, (Claim) entry.getValue())
+                                        : entry((Long) entry.getKey(), entry.getValue())));
     }
 
     private static ObjectNode claim(ClaimKey key, Claim claim) {
@@ -135,6 +144,7 @@ final class JsonRecords {
                 .put("coop", account.coop())
                 .put("steward", account.steward())
                 .put("frozen", account.frozen())
+                .put("closed", account.isClosed())
                 .put("balance", account.balance())
                 .put("creditLimit", account.creditLimit())
                 .put("nextNumber", account.used().next())

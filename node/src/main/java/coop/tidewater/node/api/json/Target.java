@@ -1,13 +1,12 @@
 package coop.tidewater.node.api.json;
 
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimKey;
-
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.node.api.read.OpenBlock;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.statement.LineChain;
@@ -63,7 +62,12 @@ public final class Target {
     }
 
     private Request claims(Sort<ClaimKey, Claim> sort, long owner) {
-        return list(sort, owner, text("from").isEmpty() ? ClaimKey.firstOf(ClaimKey.ANYBODY) : Decoder.whole(HexFormat.of().parseHex(text("from")), ClaimKey::decode));
+        return list(
+                sort,
+                owner,
+                text("from").isEmpty()
+                        ? ClaimKey.firstOf(ClaimKey.ANYBODY)
+                        : Decoder.whole(HexFormat.of().parseHex(text("from")), ClaimKey::decode));
     }
 
     private <K> Request list(Sort<K, ?> sort, long owner, K from) {
