@@ -1,5 +1,8 @@
 package coop.tidewater.ledger;
 
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.Map;
 import com.sun.management.OperatingSystemMXBean;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.FoundingFiles;
@@ -67,7 +70,9 @@ final class LedgerBenchmark {
     private static final int TREASURIES = 300;
     private static final int BODY_BYTES = Integer.getInteger("bodyBytes", 189);
     private static final int CERTIFICATE_LAG_BLOCKS = 2;
-    private static final int WARM_UP_SECONDS = 20;
+    private static final int WARM_UP_SECONDS = Integer.getInteger("warmUp", 20);
+ private static final int EVENTS_PER_BLOCK = 250;
+ private static final int ORDERING_BLOCKS = 3;
     private static final Cadence CADENCE = new Cadence(
             Cadence.STANDARD.blocksPerSync(),
             Cadence.STANDARD.blocksPerCheckpoint(),
@@ -79,7 +84,9 @@ final class LedgerBenchmark {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Executor prefetcher = Executors.newFixedThreadPool(2);
+    private final Executor prefetcher = Executors.newFixedThreadPool(2, Thread.ofPlatform().name("prefetch").factory());
+ private final Queue<List<CheckedEvent>> unordered = new ArrayDeque<>();
+ private final List<Action> unsent = new ArrayList<>();
     private final Ledger ledger;
     private final StateSummary founded;
     private final int[] nextNumbers;
@@ -104,7 +111,7 @@ final class LedgerBenchmark {
         Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.resolve("genesis")));
         RocksStore store = RocksStore.open(folder.resolve("ledger"));
         store.foundFrom(new FoundingFiles(folder.resolve("founding")));
-        Ledger ledger = Ledger.open(genesis, store, Executors.newSingleThreadExecutor(), CADENCE);
+        Ledger ledger = Ledger.open(genesis, store, Executors.newSingleThreadExecutor(Thread.ofPlatform().name("disk").factory()), CADENCE);
         System.out.printf(
                 "opened in %.1f s at position %d%n",
                 (System.nanoTime() - start) / 1e9, ledger.applied().position());
@@ -151,7 +158,13 @@ final class LedgerBenchmark {
         long pausedBefore = collectorMillis();
         reads.set(0);
         long writtenBefore = ofProcess("io", "wchar");
-        Timings timings = runBlocks(blockActions, seconds, true);
+        Map<String, Long> threadsBefore = cpuNanosByThread();
+Timings timings = runBlocks(blockActions, seconds, true);
+Map<String, Long> threads = cpuNanosByThread();
+threadsBefore.forEach((name, nanos) -> threads.merge(name, -nanos, Long::sum));
+threads.merge("main", -timings.makingNanos, Long::sum);
+threads.forEach((name, nanos) -> System.out.printf("%s %.2f, ", name, nanos / 1e3 / seconds / RATE));
+System.out.println("us an action by thread");
         long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
         long ledgerNanos = processCpuNanos() - cpuBefore - timings.makingNanos - readerNanos;
         long written = ofProcess("io", "wchar") - writtenBefore;
@@ -249,21 +262,16 @@ final class LedgerBenchmark {
         long start = System.nanoTime();
         for (int block = 0; block < apply.length; block++) {
             making -= THREADS.getCurrentThreadCpuTime();
-            var event = new CheckedEvent(
-                    Hash.ZERO,
-                    0,
-                    Stream.generate(this::action).limit(blockActions).toList(),
-                    List.of());
-            List<CheckedEvent> events = Stream.concat(
-                            Stream.of(event), IntStream.rangeClosed(1, LIARS).mapToObj(this::flood))
-                    .toList();
-            making += THREADS.getCurrentThreadCpuTime();
-            if (PREFETCHES) {
-                events.forEach(
-                        each -> prefetcher.execute(() -> ledger.prefetchOf(each).ifPresent(Runnable::run)));
-            }
-            if (isPaced) {
-                LockSupport.parkNanos(start + 1_000_000_000L * block * blockActions / RATE - System.nanoTime());
+            while (unordered.size() < ORDERING_BLOCKS) {
+List<CheckedEvent> admitted = nextEvents(blockActions);
+unordered.add(admitted);
+if (PREFETCHES) {
+prefetcher.execute(() -> admitted.forEach(each -> ledger.prefetchOf(each).ifPresent(Runnable::run)));
+}
+}
+making += THREADS.getCurrentThreadCpuTime();
+List<CheckedEvent> events = unordered.remove();
+if (isPaced) { LockSupport.parkNanos(start + 1_000_000_000L * block * blockActions / RATE - System.nanoTime());
             }
             long began = System.nanoTime();
             uncertified.add(ledger.apply(0, ledger.applied().nextRound(), System.currentTimeMillis(), events)
@@ -278,7 +286,20 @@ final class LedgerBenchmark {
         return new Timings(apply, certify, making);
     }
 
-    private CheckedEvent flood(int liar) {
+    /** As in a network, a quarter of the actions miss their round, so a busy account's numbers come out of order. */
+private List<CheckedEvent> nextEvents(int actions) {
+Stream.generate(this::action).limit(actions + actions / 3 - unsent.size()).forEach(unsent::add);
+Collections.shuffle(unsent, random);
+List<Action> sent = unsent.subList(0, actions);
+var events = new ArrayList<CheckedEvent>();
+sent.stream().map(action -> Action.of(action.bytes().clone())).gather(Gatherers.windowFixed(Math.ceilDiv(actions, EVENTS_PER_BLOCK)))
+.forEach(some -> events.add(new CheckedEvent(Hash.ZERO, 0, LIARS + 1 + events.size(), some, List.of(), List.of())));
+sent.clear();
+IntStream.rangeClosed(1, LIARS).mapToObj(this::flood).forEach(events::add);
+return events;
+}
+
+private CheckedEvent flood(int liar) {
         List<Action> joins = Stream.generate(
                         () -> unsigned(random.nextInt(nextNumbers.length), new Operation.Join(random.nextInt(SPACES))))
                 .limit(JOINS_PER_LIAR)
@@ -363,7 +384,16 @@ final class LedgerBenchmark {
                 nanos[nanos.length - 1] / 1e6);
     }
 
-    /** One of Linux's counts. */
+    private static Map<String, Long> cpuNanosByThread() {
+var nanos = new TreeMap<String, Long>();
+for (Thread thread : Thread.getAllStackTraces().keySet()) {
+Stream.of("main", "ForkJoin", "prefetch", "disk").filter(thread.getName()::startsWith)
+.forEach(name -> nanos.merge(name, THREADS.getThreadCpuTime(thread.threadId()), Long::sum));
+}
+return nanos;
+}
+
+/** One of Linux's counts. */
     private static long ofProcess(String file, String name) {
         try (Stream<String> lines = Files.lines(Path.of("/proc/self", file))) {
             return lines.filter(line -> line.startsWith(name))

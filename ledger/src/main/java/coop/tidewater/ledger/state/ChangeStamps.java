@@ -1,6 +1,8 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.ledger.store.Run;
+import coop.tidewater.protocol.wire.Decoder;
+import java.lang.invoke.VarHandle;
+
 import coop.tidewater.ledger.tree.Cells;
 import coop.tidewater.ledger.tree.OffHeap;
 import java.util.Arrays;
@@ -31,13 +33,23 @@ public final class ChangeStamps {
 
     private final Cells cells;
     private long size;
+private int time;
 
     ChangeStamps(OffHeap memory) {
         this.cells = new Cells(CELL_BYTES, Optional.of(memory));
     }
 
-    /** Appends records that are new at that time, until there are so many. */
-    void grow(long count, int time) {
+    /** The next block begins. */
+void advance() {
+time = Math.clamp(time + 1L, 0, Integer.MAX_VALUE);
+}
+
+void prefetch(long[] numbers, int count) {
+cells.prefetch(numbers, count);
+}
+
+/** Appends records that are new, until there are so many. */
+void grow(long count) {
         cells.reserve(count);
         for (; size < count; size++) {
             cells.setInt(size, WHOLE_SINCE, time);
@@ -47,35 +59,20 @@ public final class ChangeStamps {
         }
     }
 
-    /** @param before as many of the first of those records as there were */
-    void note(Run before, Run after, int time) {
-        var lengths = new int[before.size()];
-        Arrays.setAll(lengths, i -> cells.getInt(before.key(i), LENGTHS));
-        for (int i = 0; i < lengths.length; i++) {
-            long number = before.key(i);
-            int most = Math.min(MAX_END_BYTES, Math.min(before.length(i), after.length(i)));
-            int oldStart = before.start(i);
-            int newStart = after.start(i);
-            int front = Arrays.mismatch(
-                    before.values(), oldStart, oldStart + most, after.values(), newStart, newStart + most);
-            int back = 0;
-            while (back < most
-                    && before.values()[before.start(i + 1) - 1 - back]
-                            == after.values()[after.start(i + 1) - 1 - back]) {
-                back++;
-            }
-            front = follow(number, FRONT_SINCE, lengths[i] >>> Short.SIZE, front < 0 ? most : front);
-            back = follow(number, BACK_SINCE, lengths[i] & MAX_END_BYTES, back);
-            cells.setInt(number, LENGTHS, front << Short.SIZE | back);
-            cells.setInt(number, WHOLE_SINCE, time);
-        }
-    }
+    void note(long number, Decoder before, Decoder after) {
+int lengths = cells.getInt(number, LENGTHS);
+int front = follow(number, FRONT_SINCE, lengths >>> Short.SIZE, Math.min(MAX_END_BYTES, before.commonPrefix(after)));
+int back = follow(number, BACK_SINCE, lengths & MAX_END_BYTES, Math.min(MAX_END_BYTES, before.commonSuffix(after)));
+cells.setInt(number, LENGTHS, front << Short.SIZE | back);
+cells.setInt(number, WHOLE_SINCE, time);
+}
 
-    private int follow(long number, int since, int steadyBytes, int sameBytes) {
+private int follow(long number, int since, int steadyBytes, int sameBytes) {
         if (steadyBytes >= USEFUL_BYTES || sameBytes < USEFUL_BYTES) {
             return Math.min(steadyBytes, sameBytes);
         }
         cells.setInt(number, since, cells.getInt(number, WHOLE_SINCE));
+VarHandle.storeStoreFence(); // A reader who sees the longer end must see its later time.
         return sameBytes;
     }
 
@@ -84,6 +81,7 @@ public final class ChangeStamps {
             return Unchanged.ALL;
         }
         int lengths = cells.getInt(number, LENGTHS);
+VarHandle.loadLoadFence();
         return new Unchanged(
                 cells.getInt(number, FRONT_SINCE) <= time ? lengths >>> Short.SIZE : 0,
                 cells.getInt(number, BACK_SINCE) <= time ? lengths & MAX_END_BYTES : 0);

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import java.lang.invoke.VarHandle;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -15,7 +16,7 @@ import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,58 +24,67 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.locks.Lock;
+
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * One of the state's arrays, wholly in memory, and there once. Its cells are as of the newest sealed block. The writer sees the open
- * block's records over them, and readers see them through what the uncertified blocks have overwritten.
+ * One of the state's arrays, wholly in memory, and there once. The writer overwrites its cells as it goes, without a lock,
+ * and readers see them through the undo logs of the blocks that are not certified.
  */
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int LONG_RECORD_BYTES = 512;
     private static final int MIN_CHANGES_TO_SHARE_OUT = 1024;
     private static final int MAX_EXPECTED_CHANGES = 1 << 15;
 
-    /** @param overwritten those of the changed records that there were before, as they were */
-    private record Sealed(Run changes, Run overwritten, long count) {}
+    private record Sealed(Run changes, long count) {}
 
-    private final Table table;
+private final Table table;
     private final Function<Decoder, T> decode;
     private final VersionedTree tree;
     private final RecordCells cells;
     private final ChangeStamps stamps;
-    private final Lock againstReaders;
+    
     private final Queue<Sealed> uncertified = new ArrayDeque<>();
     private OpenRecords<T> open;
     private long count;
     private long certifiedCount;
-    private int sealedBlocks;
+    
+/** Oldest first. The last is the open block's. */
+private volatile List<OldRecords> undoLogs = List.of();
 
     /** Readers' copies of long certified records, which would otherwise be decoded again for each action. */
     private final Map<Long, T> decodedLongRecords = new ConcurrentHashMap<>();
 
-    HotArray(Store store, StateTable<T> contents, OffHeap memory, Lock againstReaders) {
+    HotArray(Store store, StateTable<T> contents, OffHeap memory) {
         this.table = Table.of(contents);
         this.decode = contents.decoder();
         this.tree = new VersionedTree(memory);
         this.cells = new RecordCells(table, memory);
         this.stamps = new ChangeStamps(memory);
-        this.againstReaders = againstReaders;
-        this.open = new OpenRecords<>(decode, cells, 0);
+        this.open = openBlock(0);
         store.scan(table, records -> {
             if (records.size() > 0 && records.key(records.size() - 1) != cells.size() + records.size() - 1L) {
                 throw new NotHeldException("its state");
             }
             ForkJoinTask<Hash> hashing = begin(records, tree::load);
             cells.set(records);
-            stamps.grow(cells.size(), 0);
+            stamps.grow(cells.size());
             hashing.join();
         });
         this.count = cells.size();
         this.certifiedCount = count;
-    }
+stamps.advance();
+}
+
+private OpenRecords<T> openBlock(int expectedChanges) {
+var next = new OpenRecords<>(decode, cells, stamps, Math.min(expectedChanges, MAX_EXPECTED_CHANGES));
+var logs = new ArrayList<>(undoLogs);
+logs.add(next.undoLog());
+undoLogs = logs;
+return next;
+}
 
     private static ForkJoinTask<Hash> begin(Run records, Function<Leaves, Hash> intoTree) {
         ForkJoinTask<Hash> root = ForkJoinTask.adapt(() -> intoTree.apply(Leaves.hashing(records)));
@@ -96,7 +106,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
      */
     @Override
     public Optional<T> get(long number) {
-        return number < count ? Optional.of(open.get(number)) : Optional.empty();
+        return number < count ? open.get(number) : Optional.empty();
     }
 
     @Override
@@ -111,44 +121,27 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     }
 
     void clear() {
-        open = new OpenRecords<>(decode, cells, 0);
         count = 0;
         tree.clear();
     }
 
-    /** Only for speed: the first so many of these are about to be used, and those that were used so far mostly will not be again. */
+    /** Only for speed: the first so many of these are about to be used, and those that were used so far mostly will not be again. It reorders them. */
     void beginWave(long[] numbers, int howMany) {
         open.endWave();
-        cells.prefetch(numbers, howMany);
-    }
+        open.prefetch(numbers, howMany);
+}
 
     /** Closes the open block. Many changes are hashed on other threads, until the result is asked for. */
     Supplier<StateSummary.Extent> seal() {
-        Run changes = open.changes(table);
+        Run changes = open.changes(table, count);
         ForkJoinTask<Hash> root = begin(changes, tree::apply);
-        open = new OpenRecords<>(decode, cells, Math.min(changes.size(), MAX_EXPECTED_CHANGES));
-        overwrite(changes);
-        return () -> new StateSummary.Extent(count, root.join());
-    }
+        uncertified.add(new Sealed(changes, count));
+stamps.advance();
+open = openBlock(changes.size() + changes.size() / 8);
+return () -> new StateSummary.Extent(count, root.join());
+}
 
-    private void overwrite(Run changes) {
-        var numbers = new long[changes.countBelow(cells.size())];
-        Arrays.setAll(numbers, changes::key);
-        cells.prefetch(numbers, numbers.length);
-        var block = new Sealed(changes, sealed(numbers), count);
-        againstReaders.lock();
-        try {
-            uncertified.add(block);
-            cells.set(changes);
-            sealedBlocks = Math.clamp(sealedBlocks + 1L, 0, Integer.MAX_VALUE);
-            stamps.note(block.overwritten, changes, sealedBlocks);
-            stamps.grow(count, sealedBlocks);
-        } finally {
-            againstReaders.unlock();
-        }
-    }
-
-    /** What has stayed of a record from so many blocks after the state was loaded until now. */
+/** What has stayed of a record from so many blocks after the state was loaded until now. */
     ChangeStamps.Unchanged unchangedSince(long blocks, long number) {
         return number < certifiedCount
                 ? stamps.since(Math.min(blocks, Integer.MAX_VALUE - 1), number)
@@ -177,6 +170,9 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
                     table, LongStream.range(block.count, certifiedCount).toArray()));
         }
         certifiedCount = block.count;
+var logs = new ArrayList<>(undoLogs);
+logs.removeFirst();
+undoLogs = logs;
         decodedLongRecords.clear();
         tree.certifyOldest();
     }
@@ -193,16 +189,28 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         if (number < 0 || number >= certifiedCount) {
             return Optional.empty();
         }
-        for (Sealed block : uncertified) {
-            Optional<byte[]> old = block.overwritten.find(number);
-            if (old.isPresent()) {
-                return old;
-            }
-        }
-        return Optional.of(cells.get(number));
-    }
+        // The cell is read first: if the writer was at it meanwhile, a log has the record.
+Optional<byte[]> newest = readRacily(number);
+VarHandle.loadLoadFence();
+for (OldRecords log : undoLogs) {
+Optional<byte[]> old = log.find(number);
+if (old.isPresent()) {
+return old;
+}
+}
+return Optional.of(newest.orElseThrow());
+}
 
-    /** For a reader, who must not change it. */
+/** A cell that is being overwritten may hold anything, and lead to a tail that does not exist. */
+private Optional<byte[]> readRacily(long number) {
+try {
+return Optional.of(cells.get(number));
+} catch (IndexOutOfBoundsException torn) {
+return Optional.empty();
+}
+}
+
+/** For a reader, who must not change it. */
     Optional<T> certified(long number) {
         return certifiedBytes(number)
                 .map(bytes -> bytes.length < LONG_RECORD_BYTES

@@ -42,9 +42,6 @@ public final class RecordCells {
     private int tailCount;
     private int firstFreeTail = NONE;
 
-    @SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
-    private int prefetched;
-
     public RecordCells(Table table, OffHeap memory) {
         this.holdsAccounts = table == Table.ACCOUNTS;
         this.cellBytes = holdsAccounts ? ACCOUNT_CELL_BYTES : CELL_BYTES;
@@ -92,18 +89,11 @@ public final class RecordCells {
         }
     }
 
-    /** Pulls the first so many of these into the processor's cache, all at once. Numbers that have no record are passed over. */
     void prefetch(long[] numbers, int count) {
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            for (int offset = 0; offset < cellBytes && numbers[i] < size; offset += CACHE_LINE_BYTES) {
-                sum += cells.getInt(numbers[i], offset);
-            }
-        }
-        prefetched = sum;
-    }
+cells.prefetch(numbers, count);
+}
 
-    void set(Run records) {
+void set(Run records) {
         for (int i = 0; i < records.size(); i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }
@@ -114,7 +104,7 @@ public final class RecordCells {
         set(number, record, 0, record.length);
     }
 
-    private void set(long number, byte[] from, int start, int length) {
+    void set(long number, byte[] from, int start, int length) {
         if (Objects.checkIndex(number, size + 1L) == size) {
             cells.reserve(++size);
         } else if (!fits(length(number))) {

@@ -44,7 +44,7 @@ class HotArrayTest {
     @AutoClose
     private final OffHeap memory = new OffHeap();
 
-    private final HotArray<Blob> array = new HotArray<>(store, BLOBS, memory, lock.writeLock());
+    private final HotArray<Blob> array = new HotArray<>(store, BLOBS, memory);
     private final List<byte[]> model = new ArrayList<>();
     private final Queue<List<byte[]>> uncertified = new ArrayDeque<>();
     private List<byte[]> certified = List.of();
@@ -70,7 +70,7 @@ class HotArrayTest {
 
         assertThat(reader.join()).isPositive();
         assertThat(array.certifiedExtent())
-                .isEqualTo(new HotArray<>(store, BLOBS, memory, lock.writeLock()).certifiedExtent())
+                .isEqualTo(new HotArray<>(store, BLOBS, memory).certifiedExtent())
                 .extracting(StateSummary.Extent::root)
                 .isEqualTo(
                         MerkleTree.of(certified.stream().map(Merkle::leafHash).toList())

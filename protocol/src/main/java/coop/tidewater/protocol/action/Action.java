@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.action;
 
+import java.util.Optional;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
@@ -215,7 +216,12 @@ public final class Action implements Transaction {
         return expiryMillis != NO_EXPIRY && timeMillis > expiryMillis;
     }
 
-    public Operation operation() {
+    @Override
+public Optional<Operation.Credit> credit() {
+return operation.credit(signer);
+}
+
+public Operation operation() {
         return operation;
     }
 

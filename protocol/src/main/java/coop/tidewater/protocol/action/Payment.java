@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.action;
 
+import java.util.Optional;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -62,7 +63,12 @@ public record Payment(long payer, String run, int row, long recipient, long amou
     }
 
     @Override
-    public byte[] bytes() {
+public Optional<Operation.Credit> credit() {
+return Optional.of(new Operation.Credit(payer, recipient, amount, reference.isEmpty() ? run : reference));
+}
+
+@Override
+public byte[] bytes() {
         var out = new Encoder(run.length() + reference.length() + 32)
                 .octet(KIND)
                 .varint(payer)

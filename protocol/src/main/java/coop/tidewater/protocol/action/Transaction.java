@@ -29,17 +29,8 @@ public sealed interface Transaction permits Action, Payment, Ruling {
 
     /** What it pays into an account, if it succeeds. A batch leaves that to its payments. */
     default Optional<Operation.Credit> credit() {
-        return switch (this) {
-            case Action action -> action.operation().credit(action.signer());
-            case Payment payment ->
-                Optional.of(new Operation.Credit(
-                        payment.payer(),
-                        payment.recipient(),
-                        payment.amount(),
-                        payment.reference().isEmpty() ? payment.run() : payment.reference()));
-            case Ruling _ -> Optional.empty();
-        };
-    }
+return Optional.empty();
+}
 
     /** The same once its outcome is known, which names the account that an opening balance is for. */
     default Optional<Operation.Credit> credit(Outcome outcome) {

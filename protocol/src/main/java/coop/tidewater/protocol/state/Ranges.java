@@ -15,9 +15,17 @@ public final class Ranges {
     /** Strictly ascending: each range's first number, then the number after its last. */
     private final long[] edges;
 
-    private Ranges(long[] edges) {
-        this.edges = edges;
-    }
+    /** What its edges take when they are encoded. A busy account asks for that with each action. */
+private final int stepBytes;
+
+private Ranges(long[] edges) {
+this(edges, stepBytesOf(edges, 0, edges.length));
+}
+
+private Ranges(long[] edges, int stepBytes) {
+this.edges = edges;
+this.stepBytes = stepBytes;
+}
 
     /** @param ascending with no number twice */
     public static Ranges of(LongStream ascending) {
@@ -73,16 +81,37 @@ public final class Ranges {
 
     /** The number must not be in the set yet. */
     public Ranges with(long number) {
-        if (edges.length > 0 && number == end()) {
-            long[] longer = edges.clone(); // By far the commonest case.
-            longer[longer.length - 1]++;
-            return new Ranges(longer);
-        }
         int at = edgesUpTo(number);
-        return head(at).join(new long[] {number, number + 1}).join(Arrays.copyOfRange(edges, at, edges.length));
-    }
+int from = at > 0 && edges[at - 1] == number ? at - 1 : at;
+int until = at < edges.length && edges[at] == number + 1 ? at + 1 : at;
+// An edge that touches the number goes, and on a side that has none, one comes.
+var changed = new long[edges.length + 2 - 2 * (until - from)];
+System.arraycopy(edges, 0, changed, 0, from);
+int next = from;
+if (from == at) {
+changed[next++] = number;
+}
+if (until == at) {
+changed[next++] = number + 1;
+}
+System.arraycopy(edges, until, changed, next, edges.length - until);
+return new Ranges(changed, stepBytes - stepBytesOf(edges, from, until + 1) + stepBytesOf(changed, from, next + 1));
+}
 
-    /** All of {@code higher} must lie above all of these. */
+private static int stepBytesOf(long[] edges, int from, int until) {
+int bytes = 0;
+for (int i = from; i < Math.min(until, edges.length); i++) {
+bytes += Encoder.varintBytes(edges[i] - (i == 0 ? 0 : edges[i - 1]));
+}
+return bytes;
+}
+
+/** With a base of 0. */
+int encodedBytes() {
+return Encoder.varintBytes(count()) + stepBytes;
+}
+
+/** All of {@code higher} must lie above all of these. */
     Ranges followedBy(Ranges higher) {
         return join(higher.edges);
     }
@@ -103,7 +132,8 @@ public final class Ranges {
         int shared = edges.length > 0 && higher.length > 0 && end() == higher[0] ? 1 : 0;
         long[] joined = Arrays.copyOf(edges, edges.length + higher.length - 2 * shared);
         System.arraycopy(higher, shared, joined, edges.length - shared, higher.length - shared);
-        return new Ranges(joined);
+        int kept = edges.length - shared;
+return new Ranges(joined, stepBytes - stepBytesOf(edges, kept, edges.length) + stepBytesOf(joined, kept, joined.length));
     }
 
     private int edgesUpTo(long number) {

@@ -145,16 +145,25 @@ public final class Roles {
     }
 
     private static Role roleOf(long entry) {
-        return Role.ofCode((int) entry & ((1 << ROLE_BITS) - 1));
-    }
+return Role.ofCode(codeOf(entry));
+}
+
+private static boolean isInvitation(long entry) {
+return codeOf(entry) == Role.INVITED.code();
+}
+
+private static int codeOf(long entry) {
+return (int) entry & ((1 << ROLE_BITS) - 1);
+}
 
     public static Roles decode(Decoder in, boolean hasMore) {
         var entries = new long[in.varint(MAX_SPACES + MAX_INVITATIONS)];
-        var hosts = new HashMap<Long, Long>();
-        for (int i = 0; i < entries.length; i++) {
+        Map<Long, Long> hosts = Map.of();
+for (int i = 0; i < entries.length; i++) {
             entries[i] = in.varint();
             require(i == 0 || spaceOf(entries[i - 1]) < spaceOf(entries[i]), "roles are not in order of space");
-            if (!roleOf(entries[i]).isInSpace()) {
+            if (isInvitation(entries[i])) {
+hosts = hosts.isEmpty() ? new HashMap<>() : hosts;
                 hosts.put(spaceOf(entries[i]), in.varint());
             }
         }
@@ -165,7 +174,7 @@ public final class Roles {
         out.varint(entries.length);
         for (long entry : entries) {
             out.varint(entry);
-            if (!roleOf(entry).isInSpace()) {
+            if (isInvitation(entry)) {
                 out.varint(Objects.requireNonNull(hosts.get(spaceOf(entry))));
             }
         }

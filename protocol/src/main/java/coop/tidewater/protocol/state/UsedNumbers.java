@@ -188,7 +188,7 @@ public final class UsedNumbers {
     private static Stretch write(long end, long page, Ranges ranges, Pages pages) {
         var changed = new NumberPage(ranges);
         pages.set(page, changed);
-        return new Stretch(end, page, changed.bytes().length);
+        return new Stretch(end, page, ranges.encodedBytes());
     }
 
     private Ranges rangesOf(int index, Pages pages) {
