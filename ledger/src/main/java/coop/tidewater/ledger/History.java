@@ -250,7 +250,7 @@ final class History {
                 .or(() -> block(height, toll)
                         .map(block -> new Receipts(
                                 block.certified(),
-                                new Outcomes(BlockBody.of(block).leaves()))));
+                                Outcomes.of(BlockBody.of(block).leaves()))));
     }
 
     synchronized void cache(Receipts receipts) {

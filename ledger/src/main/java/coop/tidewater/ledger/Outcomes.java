@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import java.util.ArrayList;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.DenseTree;
@@ -14,27 +15,49 @@ import java.util.List;
 
 /** The ids and outcomes of one block's actions, with their tree. It is flat, since it is kept for some seconds. */
 final class Outcomes {
-    private final ByteBuffer ids;
-    private final Outcome[] outcomes;
-    private final DenseTree tree = new DenseTree();
+    static final class Builder {
+private final Run.Builder leaves;
+private final List<Outcome> outcomes;
 
-    Outcomes(List<BlockBody.Leaf> entries) {
-        this.outcomes = new Outcome[entries.size()];
-        var allIds = new Encoder(entries.size() * Hash.BYTES);
-        var leaves = new Run.Builder(Table.BLOCK_BODIES, outcomes.length, Hash.BYTES + Integer.BYTES);
-        for (int i = 0; i < outcomes.length; i++) {
-            BlockBody.Leaf entry = entries.get(i);
-            outcomes[i] = entry.outcome();
-            Hash id = entry.transaction().id();
-            id.encode(allIds);
-            leaves.add(i, out -> entry.outcome().encodeLeaf(id, out));
-        }
-        this.ids = ByteBuffer.wrap(allIds.buffer());
-        tree.set(Leaves.hashing(leaves.build()));
-    }
+Builder(int expected) {
+this.leaves = new Run.Builder(Table.BLOCK_BODIES, expected, Hash.BYTES + Integer.BYTES);
+this.outcomes = new ArrayList<>(expected);
+}
 
-    int size() {
-        return outcomes.length;
+void add(BlockBody.Leaf leaf) {
+leaves.add(outcomes.size(), out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
+outcomes.add(leaf.outcome());
+}
+
+int size() {
+return outcomes.size();
+}
+
+Outcomes build() {
+return new Outcomes(leaves.build(), outcomes);
+}
+}
+
+/** Each begins with its id. */
+private final Run leaves;
+
+private final List<Outcome> outcomes;
+private final DenseTree tree = new DenseTree();
+
+private Outcomes(Run leaves, List<Outcome> outcomes) {
+this.leaves = leaves;
+this.outcomes = outcomes;
+tree.set(Leaves.hashing(leaves));
+}
+
+static Outcomes of(List<BlockBody.Leaf> leaves) {
+var builder = new Builder(leaves.size());
+leaves.forEach(builder::add);
+return builder.build();
+}
+
+int size() {
+        return outcomes.size();
     }
 
     Hash root() {
@@ -46,11 +69,11 @@ final class Outcomes {
     }
 
     Hash id(int index) {
-        return Hash.decode(new Decoder(ids.array(), index * Hash.BYTES, Hash.BYTES));
+        return Hash.at(leaves.values(), leaves.start(index));
     }
 
     Outcome outcome(int index) {
-        return outcomes[index];
+        return outcomes.get(index);
     }
 
     List<Hash> path(int index) {
@@ -63,8 +86,9 @@ final class Outcomes {
 
     /** Or -1. */
     int indexOf(Hash id) {
-        for (int i = 0; i < outcomes.length; i++) {
-            if (ids.getLong(i * Hash.BYTES) == id.first() && id(i).equals(id)) {
+var bytes = ByteBuffer.wrap(leaves.values());
+        for (int i = 0; i < outcomes.size(); i++) {
+            if (bytes.getLong(leaves.start(i)) == id.first() && id(i).equals(id)) {
                 return i;
             }
         }

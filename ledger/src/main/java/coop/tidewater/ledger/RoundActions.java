@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import java.util.Arrays;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.state.State;
@@ -23,7 +25,10 @@ record RoundActions(List<Action> all, BitSet deferred) {
     static RoundActions of(List<CheckedEvent> events, State state, BlockHeader last, long timeMillis) {
         var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis);
         var actions = new ArrayList<Action>();
-        var claims = new ArrayList<TouchRation.Claim>();
+        events.forEach(event -> actions.addAll(event.actions()));
+state.prefetchAccounts(signersInSpaces(actions));
+var claims = new ArrayList<TouchRation.Claim>();
+int place = 0;
         for (CheckedEvent event : events) {
             for (Action action : event.actions()) {
                 List<Touches.Touch> own = touches.of(action);
@@ -32,13 +37,13 @@ record RoundActions(List<Action> all, BitSet deferred) {
                             .get(action.signer())
                             .map(Account::coop)
                             .orElse(-1);
-                    claims.add(new TouchRation.Claim(actions.size(), event.creator(), coop, action, own));
+                    claims.add(new TouchRation.Claim(place, event.creator(), coop, action, own));
                 }
-                actions.add(action);
+                place++;
             }
         }
         BitSet deferred = TouchRation.deferred(claims, last.height() + 1, timeMillis - last.timeMillis());
-        List<Touches.Touch> allowed = claims.stream()
+        List<Touches.Touch> allowed = state.pages().areAllInMemory() ? List.of() : claims.stream()
                 .filter(claim -> !deferred.get(claim.place()))
                 .flatMap(claim -> claim.touches().stream())
                 .toList();
@@ -48,7 +53,19 @@ record RoundActions(List<Action> all, BitSet deferred) {
         return new RoundActions(actions, deferred);
     }
 
-    List<Action> tried() {
+    /** Their roles are about to be read. */
+private static long[] signersInSpaces(List<Action> actions) {
+var signers = new long[actions.size()];
+int count = 0;
+for (Action action : actions) {
+if (action.operation() instanceof Operation.InSpace) {
+signers[count++] = action.signer();
+}
+}
+return Arrays.copyOf(signers, count);
+}
+
+List<Action> tried() {
         return deferred.isEmpty() ? all : placesOfTried().mapToObj(all::get).toList();
     }
 
@@ -67,6 +84,9 @@ record RoundActions(List<Action> all, BitSet deferred) {
 
     /** Any thread may call it. It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
     static Optional<Runnable> prefetchOf(CheckedEvent event, State state) {
+if (state.pages().areAllInMemory()) {
+return Optional.empty();
+}
         var touches = new Touches(
                 state::certifiedAccount,
                 state::certifiedSpace,

@@ -106,7 +106,7 @@ return next;
      */
     @Override
     public Optional<T> get(long number) {
-        return number < count ? open.get(number) : Optional.empty();
+        return number < count ? Optional.of(open.get(number)) : Optional.empty();
     }
 
     @Override
@@ -125,7 +125,7 @@ return next;
         tree.clear();
     }
 
-    /** Only for speed: the first so many of these are about to be used, and those that were used so far mostly will not be again. It reorders them. */
+    /** Only for speed: the first so many of these are about to be used, and those that were used so far mostly will not be again. It overwrites the array. */
     void beginWave(long[] numbers, int howMany) {
         open.endWave();
         open.prefetch(numbers, howMany);
@@ -137,7 +137,7 @@ return next;
         ForkJoinTask<Hash> root = begin(changes, tree::apply);
         uncertified.add(new Sealed(changes, count));
 stamps.advance();
-open = openBlock(changes.size() + changes.size() / 8);
+open = openBlock(open.size() + open.size() / 8);
 return () -> new StateSummary.Extent(count, root.join());
 }
 

@@ -19,6 +19,9 @@ final class NumberIndex {
 
     private int size;
 
+@SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
+private long prefetched;
+
     NumberIndex(int expected) {
         this.slots = new long[4 * Integer.highestOneBit(expected | 1)];
     }
@@ -33,7 +36,16 @@ final class NumberIndex {
         }
     }
 
-    /** The number must be new. Whoever finds it also sees what this thread wrote before. */
+    void prefetch(long[] numbers, int count) {
+long[] table = slots;
+long sum = 0;
+for (int i = 0; i < count; i++) {
+sum += table[homeOf(numbers[i], table)];
+}
+prefetched = sum;
+}
+
+/** The number must be new. Whoever finds it also sees what this thread wrote before. */
     void add(long number, int place) {
         if (2 * ++size > slots.length) {
             var grown = new long[2 * slots.length];

@@ -3,53 +3,62 @@ package coop.tidewater.ledger.state;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.Optional;
 
-/** One block's undo log: the records that it has touched, as they were before it. Readers may search it while it is being filled. */
+/** One block's undo log: the records that it has touched, in that order, as they were before it. Readers may search it while it is being filled. */
+@SuppressWarnings("VolatileArrayField") // The index publishes their contents.
 final class OldRecords {
-    private final NumberIndex starts;
-
-    /** Each behind its length. */
+    private final NumberIndex places;
     private final Encoder records;
+    private volatile byte[] bytes;
 
-    @SuppressWarnings("VolatileArrayField") // The index publishes its contents.
-    private volatile byte[] shown;
+    /** Where each begins, and then where the last ends. */
+    private volatile int[] starts;
+
+    private int size;
 
     OldRecords(int expected, int usualBytes) {
-        this.starts = new NumberIndex(expected);
+        this.places = new NumberIndex(expected);
         this.records = new Encoder(expected * usualBytes);
-        this.shown = records.buffer();
+        this.bytes = records.buffer();
+        this.starts = new int[expected + 1];
     }
 
-    /** Copies a record out of its cell, and gives where the copy starts. */
-    int copy(long number, RecordCells cells) {
-        int start = records.size();
-        cells.appendTo(records.varint(cells.length(number)), number);
-        return start;
+    int placeOf(long number) {
+        return places.placeOf(number);
     }
 
-    /** For the writer. */
-    Decoder at(int start) {
-        var in = new Decoder(records.buffer(), start, records.size() - start);
-        int length = (int) in.varint();
-        return new Decoder(records.buffer(), in.position(), length);
-    }
+    void prefetch(long[] numbers, int count) {
+places.prefetch(numbers, count);
+}
 
-    /** Whoever sees that record's cell overwritten after this also finds the copy. */
-    void show(long number, int start) {
-        if (shown.length != records.buffer().length) {
-            shown = records.buffer();
+/** Copies a record out of its cell, if it has one, and gives its place. Whoever sees the cell overwritten after this also finds the copy. */
+    int add(long number, RecordCells cells) {
+        if (number < cells.size()) {
+            cells.appendTo(records, number);
         }
-        starts.add(number, start);
+        if (bytes.length != records.buffer().length) {
+            bytes = records.buffer();
+        }
+        int[] known = starts;
+        if (size + 1 == known.length) {
+            known = Arrays.copyOf(known, 2 * known.length);
+            starts = known;
+        }
+        known[size + 1] = records.size();
+        places.add(number, size);
         VarHandle.storeStoreFence();
+        return size++;
+    }
+
+    Decoder at(int place) {
+        int[] known = starts;
+        return new Decoder(bytes, known[place], known[place + 1] - known[place]);
     }
 
     Optional<byte[]> find(long number) {
-        int start = starts.placeOf(number);
-        if (start == NumberIndex.ABSENT) {
-            return Optional.empty();
-        }
-        byte[] all = shown;
-        return Optional.of(new Decoder(all, start, all.length - start).bytes(Integer.MAX_VALUE));
+        int place = places.placeOf(number);
+        return place == NumberIndex.ABSENT ? Optional.empty() : Optional.of(at(place)).map(in -> in.raw(in.remaining()));
     }
 }

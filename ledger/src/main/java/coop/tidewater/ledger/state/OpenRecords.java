@@ -5,56 +5,48 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one array that the open block has touched. Most are touched by one action, so they go back into their cells at the end
- * of its wave, while the processor's cache still has those. One that is touched in a second wave stays decoded until the block ends.
+ * of its wave, while the processor's cache still has those. One that wave after wave comes back to stays decoded until the block ends.
  */
 final class OpenRecords<T extends StateRecord> {
-    private static final int USUAL_RECORD_BYTES = 144;
+    private static final int USUAL_RECORD_BYTES = 160;
+    private static final int MAX_EARLY_WRITES = 2;
 
     /** A conversion passes over all records, which would not fit in the heap. */
     private static final int MAX_DECODED = 1 << 17;
 
-    private static final int NOWHERE = -1;
-
-    private static final class Touched<T> {
-        final long number;
-        Optional<T> record = Optional.empty();
-        boolean isAheadOfCell;
-
-        /** In the undo log. */
-        int oldStart = NOWHERE;
-
-        int start;
-
-        /** Of its newest encoding; 0 if it has none. */
-        int length;
-
-        Touched(long number) {
-            this.number = number;
-        }
-    }
+    // A mark has this flag, and above it how often the record has been written.
+    private static final int AHEAD_OF_CELL = 1;
+    private static final int ONE_WRITE = 2;
 
     private final Function<Decoder, T> decode;
     private final RecordCells cells;
     private final ChangeStamps stamps;
     private final OldRecords old;
     private final Encoder encoded;
-    private final List<Touched<T>> all;
-    private final NumberIndex places;
 
-    private int firstOfWave;
+    // These go by a record's place in the undo log.
+    private long[] numbers;
+    private @Nullable Object[] decoded;
+    private byte[] marks;
+
+    /** The start of its newest encoding, above its length; 0 if it has none. */
+    private long[] extents;
+
+    private int size;
+    private int[] setInWave = new int[1];
+    private int setInWaveCount;
     private long decodedCount;
 
-    // The rules go to and fro between a payer and a recipient.
-    private Touched<T> last = new Touched<>(NOWHERE);
-    private Touched<T> lastButOne = last;
+    // The rules come back to one record several times in a row.
+    private long lastNumber = -1;
+    private int lastPlace;
 
     OpenRecords(Function<Decoder, T> decode, RecordCells cells, ChangeStamps stamps, int expected) {
         this.decode = decode;
@@ -62,116 +54,142 @@ final class OpenRecords<T extends StateRecord> {
         this.stamps = stamps;
         this.old = new OldRecords(expected, USUAL_RECORD_BYTES);
         this.encoded = new Encoder(expected * USUAL_RECORD_BYTES);
-        this.all = new ArrayList<>(expected);
-        this.places = new NumberIndex(expected);
+        this.numbers = new long[expected + 1];
+        this.decoded = new Object[expected + 1];
+        this.marks = new byte[expected + 1];
+        this.extents = new long[expected + 1];
     }
 
     OldRecords undoLog() {
         return old;
     }
 
-    Optional<T> get(long number) {
-        Touched<T> touched = touch(number);
-        return touched.record.isPresent() ? touched.record : read(touched);
+    int size() {
+        return size;
     }
 
-    private Optional<T> read(Touched<T> touched) {
+    @SuppressWarnings("unchecked") // Only records are put there.
+    T get(long number) {
+        int place = placeOf(number);
+        Object record = decoded[place];
+        return record == null ? read(place) : (T) record;
+    }
+
+    private T read(int place) {
         if (++decodedCount % MAX_DECODED == 0) {
-            firstOfWave = 0;
-            endWave();
-            all.forEach(each -> each.record = Optional.empty());
+            writeAllBack();
+            Arrays.fill(decoded, null);
         }
-        touched.record = Optional.of(decode.apply(newestBytesOf(touched)));
-        return touched.record;
+        T record = decode.apply(newestBytesOf(place));
+        decoded[place] = record;
+        return record;
     }
 
-    private Decoder newestBytesOf(Touched<T> touched) {
-        if (touched.length > 0) {
-            return new Decoder(encoded.buffer(), touched.start, touched.length);
-        }
-        if (touched.oldStart == NOWHERE) {
-            touched.oldStart = old.copy(touched.number, cells);
-        }
-        return old.at(touched.oldStart);
+    private Decoder newestBytesOf(int place) {
+        long extent = extents[place];
+        return extent == 0 ? old.at(place) : new Decoder(encoded.buffer(), (int) (extent >>> Integer.SIZE), (int) extent);
     }
 
     void set(long number, T record) {
-        Touched<T> touched = touch(number);
-        touched.record = Optional.of(record);
-        touched.isAheadOfCell = true;
-    }
-
-    private Touched<T> touch(long number) {
-        return last.number == number ? last : lastButOne.number == number ? lastButOne : find(number);
-    }
-
-    private Touched<T> find(long number) {
-        int place = places.placeOf(number);
-        if (place == NumberIndex.ABSENT) {
-            place = all.size();
-            places.add(number, place);
-            all.add(new Touched<>(number));
-        }
-        lastButOne = last;
-        last = all.get(place);
-        return last;
-    }
-
-    /** Pulls the first so many of these into the processor's cache, if they have cells. It reorders them. */
-void prefetch(long[] numbers, int count) {
-int known = 0;
-for (int i = 0; i < count; i++) {
-if (numbers[i] < cells.size()) {
-numbers[known++] = numbers[i];
-}
-}
-cells.prefetch(numbers, known);
-stamps.prefetch(numbers, known);
-}
-
-/** A record that has only been read stays decoded, since it was mostly read for an action that is yet to come. */
-    void endWave() {
-        for (; firstOfWave < all.size(); firstOfWave++) {
-            writeBack(all.get(firstOfWave));
+        int place = placeOf(number);
+        decoded[place] = record;
+        if ((marks[place] & AHEAD_OF_CELL) == 0) {
+            markAhead(place);
         }
     }
 
-    private void writeBack(Touched<T> touched) {
-        if (!touched.isAheadOfCell) {
-            return;
-        }
-        int start = encoded.size();
-        touched.record.orElseThrow().encode(encoded);
-        int length = encoded.size() - start;
-        if (touched.number < cells.size()) {
-            stamps.note(touched.number, newestBytesOf(touched), new Decoder(encoded.buffer(), start, length));
-            if (touched.length == 0) {
-                old.show(touched.number, touched.oldStart);
+    private void markAhead(int place) {
+        if (marks[place] < MAX_EARLY_WRITES * ONE_WRITE) {
+            if (setInWaveCount == setInWave.length) {
+                setInWave = Arrays.copyOf(setInWave, 2 * setInWaveCount);
             }
-        } else {
-            stamps.grow(touched.number + 1);
+            setInWave[setInWaveCount++] = place;
         }
-        cells.set(touched.number, encoded.buffer(), start, length);
-        touched.start = start;
-        touched.length = length;
-        touched.record = Optional.empty();
-        touched.isAheadOfCell = false;
+        marks[place] |= AHEAD_OF_CELL;
+    }
+
+    private int placeOf(long number) {
+        if (number != lastNumber) {
+            int place = old.placeOf(number);
+            lastPlace = place == NumberIndex.ABSENT ? add(number) : place;
+            lastNumber = number;
+        }
+        return lastPlace;
+    }
+
+    private int add(long number) {
+        if (size == numbers.length) {
+            numbers = Arrays.copyOf(numbers, 2 * size);
+            decoded = Arrays.copyOf(decoded, 2 * size);
+            marks = Arrays.copyOf(marks, 2 * size);
+            extents = Arrays.copyOf(extents, 2 * size);
+        }
+        numbers[size++] = number;
+        return old.add(number, cells);
+    }
+
+    /** Pulls the cells of the first so many of these into the processor's cache. It overwrites the array. */
+    void prefetch(long[] wanted, int count) {
+        int needed = 0;
+        for (int i = 0; i < count; i++) {
+            if (wanted[i] < cells.size()) {
+                wanted[needed++] = wanted[i];
+            }
+        }
+        cells.prefetch(wanted, needed);
+        stamps.prefetch(wanted, needed);
+        old.prefetch(wanted, needed);
+    }
+
+    void endWave() {
+        for (int i = 0; i < setInWaveCount; i++) {
+            writeBack(setInWave[i]);
+        }
+        setInWaveCount = 0;
+    }
+
+    private void writeAllBack() {
+        var waiting = new long[size];
+        int count = 0;
+        for (int place = 0; place < size; place++) {
+            waiting[count] = numbers[place];
+            count += marks[place] & AHEAD_OF_CELL;
+        }
+        prefetch(waiting, count);
+        for (int place = 0; place < size; place++) {
+            if ((marks[place] & AHEAD_OF_CELL) != 0) {
+                writeBack(place);
+            }
+        }
+        setInWaveCount = 0;
+    }
+
+    private void writeBack(int place) {
+        long number = numbers[place];
+        int start = encoded.size();
+        ((StateRecord) Objects.requireNonNull(decoded[place])).encode(encoded);
+        int length = encoded.size() - start;
+        if (number < cells.size()) {
+            stamps.note(number, newestBytesOf(place), new Decoder(encoded.buffer(), start, length));
+        } else {
+            stamps.grow(number + 1);
+        }
+        cells.set(number, encoded.buffer(), start, length);
+        extents[place] = (long) start << Integer.SIZE | length;
+        decoded[place] = null;
+        marks[place] = (byte) Math.min(MAX_EARLY_WRITES * ONE_WRITE, marks[place] - AHEAD_OF_CELL + ONE_WRITE);
     }
 
     /** Those below that number that were set. All are then in their cells. */
     Run changes(Table table, long endNumber) {
-        long[] waiting = all.stream().filter(touched -> touched.isAheadOfCell).mapToLong(touched -> touched.number).toArray();
-prefetch(waiting, waiting.length);
-var order = new long[all.size()];
-        var extents = new long[all.size()];
+        writeAllBack();
+        var order = new long[size];
         int count = 0;
         int bytes = 0;
-        for (Touched<T> touched : all) {
-            writeBack(touched);
-            if (touched.length > 0 && touched.number < endNumber) {
-                order[count] = touched.number << Integer.SIZE | count;
-                extents[count++] = (long) touched.start << Integer.SIZE | touched.length;
-                bytes += touched.length;
+        for (int place = 0; place < size; place++) {
+            if (extents[place] != 0 && numbers[place] < endNumber) {
+                order[count++] = numbers[place] << Integer.SIZE | place;
+                bytes += (int) extents[place];
             }
         }
         Arrays.sort(order, 0, count);

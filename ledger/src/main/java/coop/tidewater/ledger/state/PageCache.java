@@ -1,13 +1,17 @@
 package coop.tidewater.ledger.state;
 
 import coop.tidewater.protocol.crypto.Hash;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The pages that were last read from the disk or written to it, one version of each. Any thread may use it. */
+/** Pages that were read from the disk or written to it, one version of each. The first to come is the first to go. Any thread may use it, and reading takes no lock. */
 final class PageCache {
-    /** Seconds' worth of what the ration lets actions touch, so a page that is prefetched is still here when its action is applied. */
-    private static final int MAX_BYTES = 96 << 20;
+    /** The trees of two million members, or seconds' worth of what the ration lets actions touch. */
+    private static final int MAX_BYTES = 128 << 20;
 
     private static final int OVERHEAD_BYTES = 128;
 
@@ -17,20 +21,36 @@ final class PageCache {
         }
     }
 
-    private final LinkedHashMap<Long, Entry> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
+    private final Queue<Long> oldestFirst = new ArrayDeque<>();
     private long sizeBytes;
+    private volatile boolean hasDroppedAny;
 
-    synchronized Optional<byte[]> get(long key, Hash hash) {
-        Entry entry = leastRecentFirst.get(key);
+    Optional<byte[]> get(long key, Hash hash) {
+        Entry entry = entries.get(scattered(key));
         return entry != null && entry.hash.equals(hash) ? Optional.of(entry.bytes) : Optional.empty();
     }
 
     synchronized void put(long key, Hash hash, byte[] bytes) {
         var entry = new Entry(hash, bytes);
-        Entry older = leastRecentFirst.put(key, entry);
+        Long name = scattered(key);
+        Entry older = entries.put(name, entry);
+        if (older == null) {
+            oldestFirst.add(name);
+        }
         sizeBytes += entry.sizeBytes() - (older == null ? 0 : older.sizeBytes());
         while (sizeBytes > MAX_BYTES) {
-            sizeBytes -= leastRecentFirst.pollFirstEntry().getValue().sizeBytes();
+            hasDroppedAny = true;
+            sizeBytes -= Objects.requireNonNull(entries.remove(oldestFirst.remove())).sizeBytes();
         }
+    }
+
+    boolean hasDroppedAny() {
+        return hasDroppedAny;
+    }
+
+    /** One to one. A key's two halves would cancel in its hash code. */
+    private static long scattered(long key) {
+        return key * 0x9e37_79b9_7f4a_7c15L;
     }
 }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
  */
 public final class TreePages implements Records.Pages {
     private static final int OWNER_BITS = 34;
+private static final int BYTES_LOADED_AT_ONCE = 1 << 18;
 
     /** A reader that is slower than so many blocks may have to begin again. */
     private static final int LINGERING_BLOCKS = 8;
@@ -53,9 +55,28 @@ public final class TreePages implements Records.Pages {
     private Map<Long, Write> unsaved = new HashMap<>();
     private long unsavedBytes;
 
-    public TreePages(WriteBehind disk) {
-        this.disk = disk;
-    }
+    /** It reads as many pages as the cache holds. In order of key, that takes a tenth of what it would one by one. */
+public TreePages(Store store, WriteBehind disk) {
+this.disk = disk;
+try (Store.View view = store.view()) {
+for (long from = 0; !cache.hasDroppedAny(); ) {
+Run some = view.range(Table.TREE_PAGES, from, Long.MAX_VALUE, BYTES_LOADED_AT_ONCE);
+if (some.size() == 0) {
+break;
+}
+for (int i = 0; i < some.size(); i++) {
+byte[] page = some.value(i);
+cache.put(some.key(i), TreePage.hashOf(page), page);
+}
+from = some.key(some.size() - 1) + 1;
+}
+}
+}
+
+/** If so, there is nothing to fetch ahead. */
+public boolean areAllInMemory() {
+return !cache.hasDroppedAny();
+}
 
     @SuppressWarnings("EnumOrdinal") // New kinds go at the end.
     public static long keyOf(Owner owner, int page) {

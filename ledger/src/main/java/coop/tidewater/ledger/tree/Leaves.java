@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.tree;
 
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.StateTable;
@@ -21,20 +22,10 @@ public final class Leaves {
 
     /** The leaves that stand for a run's records. */
     public static Leaves hashing(Run records) {
-        Optional<StateTable<?>> table = records.table().contents();
-        if (table.isPresent()) {
-            return new Leaves(
-                    records,
-                    (_, i, output, at) -> System.arraycopy(
-                            table.get()
-                                    .leafHash(records.values(), records.start(i), records.length(i))
-                                    .bytes(),
-                            0,
-                            output,
-                            at,
-                            Hash.BYTES));
-        }
-        return new Leaves(
+        if (records.table() == Table.ACCOUNTS) {
+return new Leaves(records, (hasher, i, output, at) -> hasher.account(records.values(), records.start(i), records.length(i), output, at));
+}
+return new Leaves(
                 records,
                 (hasher, i, output, at) ->
                         hasher.leaf(records.values(), records.start(i), records.length(i), output, at));

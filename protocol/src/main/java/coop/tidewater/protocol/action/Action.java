@@ -172,7 +172,20 @@ public final class Action implements Transaction {
         return verdicts;
     }
 
-    private SignedMessage signedMessage(Hash network) {
+    /** Pulls these into the processor's cache, all at once. They were mostly read on another thread, some rounds ago. */
+public static void prefetch(List<Action> actions) {
+long sum = 0;
+for (int index = 0; index < actions.size(); index++) {
+Action action = actions.get(index);
+byte[] bare = action.bareBytes;
+sum += action.id.fourth() + bare[Signature.BYTES] + bare[bare.length - 1];
+}
+if (sum == Long.MIN_VALUE) {
+Thread.onSpinWait(); // So that the compiler cannot drop the reads.
+}
+}
+
+private SignedMessage signedMessage(Hash network) {
         int signedBytes = bareBytes.length - Signature.BYTES;
         var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
         return new SignedMessage(key, message(network, bareBytes, signedBytes), signature);

@@ -32,14 +32,11 @@ public final class Merkle {
     }
 
     public static Hash nodeHash(Hash left, Hash right) {
-        ByteBuffer node = ByteBuffer.allocate(1 + 2 * Hash.BYTES).put(NODE_PREFIX);
-        node.putLong(left.first()).putLong(left.second()).putLong(left.third()).putLong(left.fourth());
-        node.putLong(right.first())
-                .putLong(right.second())
-                .putLong(right.third())
-                .putLong(right.fourth());
-        return Hash.of(node.array());
-    }
+        Encoder node = new Encoder(1 + 2 * Hash.BYTES).octet(NODE_PREFIX);
+        left.encode(node);
+right.encode(node);
+return Hash.of(node);
+}
 
     /** Whether the path, leaf's sibling first, shows this leaf at this index of a tree of this size and root. */
     public static boolean verifies(Hash leafHash, long index, long size, List<Hash> path, Hash root) {

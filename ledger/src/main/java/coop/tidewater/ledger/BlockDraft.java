@@ -1,0 +1,51 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.lines.LineLog;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a block's actions leave behind: its body, its receipts' leaves and the statements' lines. Each is written while the processor's cache has the action. */
+final class BlockDraft {
+    private static final int USUAL_ENTRY_BYTES = 128;
+    private static final int MAX_EXPECTED_ACTIONS = 1 << 16;
+
+    final List<BlockBody.Entry> entries;
+    final Encoder encodedEntries;
+    final Outcomes.Builder outcomes;
+    final LineLog lines;
+
+    private final Records.Array<Account> accounts;
+    private final long afterPosition;
+
+    BlockDraft(Records.Array<Account> accounts, long afterPosition, long timeMillis, int actions) {
+        int expected = Math.min(actions, MAX_EXPECTED_ACTIONS);
+        this.accounts = accounts;
+        this.afterPosition = afterPosition;
+        this.entries = new ArrayList<>(expected);
+        this.encodedEntries = new Encoder(expected * USUAL_ENTRY_BYTES);
+        this.outcomes = new Outcomes.Builder(expected);
+        this.lines = new LineLog(timeMillis, 2 * expected);
+    }
+
+    void add(BlockBody.Entry entry) {
+        entries.add(entry);
+        entry.encode(encodedEntries);
+        entry.forEachLeaf(leaf -> {
+            outcomes.add(leaf);
+            writeLines(leaf, entry.action(), afterPosition + outcomes.size());
+        });
+    }
+
+    private void writeLines(BlockBody.Leaf leaf, Action cause, long position) {
+        StatementLine.forEachParty(leaf, party -> {
+            Account account = accounts.get(party).orElseThrow();
+            accounts.set(party, account.withLine(lines.write(party, account.lines(), leaf, position), cause));
+        });
+    }
+}
