@@ -160,12 +160,8 @@ final class LedgerBenchmark {
         long writtenBefore = ofProcess("io", "wchar");
         Map<String, Long> threadsBefore = cpuNanosByThread();
 Timings timings = runBlocks(blockActions, seconds, true);
-Map<String, Long> threads = cpuNanosByThread();
-threadsBefore.forEach((name, nanos) -> threads.merge(name, -nanos, Long::sum));
-threads.merge("main", -timings.makingNanos, Long::sum);
-threads.forEach((name, nanos) -> System.out.printf("%s %.2f, ", name, nanos / 1e3 / seconds / RATE));
-System.out.println("us an action by thread");
-        long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
+reportThreads(threadsBefore, timings.makingNanos, (long) timings.applyNanos.length * blockActions);
+long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
         long ledgerNanos = processCpuNanos() - cpuBefore - timings.makingNanos - readerNanos;
         long written = ofProcess("io", "wchar") - writtenBefore;
         report("apply", timings.applyNanos, blockActions);
@@ -203,11 +199,12 @@ System.out.println("us an action by thread");
         long payments = -ledger.applied().position() - batches.size();
         long cpuBefore = processCpuNanos();
         long pausedBefore = collectorMillis();
-        long start = System.nanoTime();
+Map<String, Long> threadsBefore = cpuNanosByThread();
+long start = System.nanoTime();
         var uncertified = new ArrayDeque<Applied>();
         batches.stream().gather(Gatherers.windowFixed(blockBatches)).forEach(block -> {
             var event = new CheckedEvent(Hash.ZERO, 0, block, List.of());
-            uncertified.add(ledger.apply(0, ledger.applied().nextRound(), System.currentTimeMillis(), List.of(event))
+            uncertified.add(ledger.apply(0, ledger.applied().nextRound(), Math.max(System.currentTimeMillis(), ledger.applied().timeMillis() + 500), List.of(event))
                     .orElseThrow());
             if (uncertified.size() > CERTIFICATE_LAG_BLOCKS) {
                 ledger.certify(Town.certified(uncertified.remove()));
@@ -216,6 +213,7 @@ System.out.println("us an action by thread");
         uncertified.forEach(applied -> ledger.certify(Town.certified(applied)));
         ledger.sync();
         payments += ledger.applied().position();
+reportThreads(threadsBefore, 0, payments);
         System.out.printf(
                 "%d payments of %.1f bytes applied, certified and synced in %.1f s; %.1f core-seconds, collector %d ms%n",
                 payments,
@@ -384,7 +382,15 @@ private CheckedEvent flood(int liar) {
                 nanos[nanos.length - 1] / 1e6);
     }
 
-    private static Map<String, Long> cpuNanosByThread() {
+    private static void reportThreads(Map<String, Long> before, long makingNanos, long actions) {
+Map<String, Long> threads = cpuNanosByThread();
+before.forEach((name, nanos) -> threads.merge(name, -nanos, Long::sum));
+threads.merge("main", -makingNanos, Long::sum);
+threads.forEach((name, nanos) -> System.out.printf("%s %.2f, ", name, nanos / 1e3 / actions));
+System.out.println("us an action by thread");
+}
+
+private static Map<String, Long> cpuNanosByThread() {
 var nanos = new TreeMap<String, Long>();
 for (Thread thread : Thread.getAllStackTraces().keySet()) {
 Stream.of("main", "ForkJoin", "prefetch", "disk").filter(thread.getName()::startsWith)

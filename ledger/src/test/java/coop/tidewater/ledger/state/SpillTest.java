@@ -53,7 +53,7 @@ class SpillTest {
                 cells.set(cells.size(), new byte[1]);
             }
             new DenseTree(Optional.of(memory)).set(Leaves.hashing(records.build()));
-            new ChangeStamps(memory).grow(cells.size(), 0);
+            new ChangeStamps(memory).grow(cells.size());
             assertThat(memory.residentBytes() / cells.size()).isBetween(256L, 272L);
         }
     }
@@ -61,7 +61,7 @@ class SpillTest {
     @Test
     void aDiskThatRefusesIsAFailureOfTheStore() {
         try (OffHeap memory = OffHeap.spillingInto(folder.resolve("gone"), 0, 0)) {
-            assertThatThrownBy(() -> new ChangeStamps(memory).grow(CHUNK_RECORDS, 0))
+            assertThatThrownBy(() -> new ChangeStamps(memory).grow(CHUNK_RECORDS))
                     .isInstanceOf(StoreException.class);
         }
     }
