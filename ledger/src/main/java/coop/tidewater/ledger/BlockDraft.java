@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.ledger.lines.LineLog;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.action.Action;
@@ -43,9 +45,10 @@ final class BlockDraft {
     }
 
     private void writeLines(BlockBody.Leaf leaf, Action cause, long position) {
-        StatementLine.forEachParty(leaf, party -> {
+        Hash secret = Salt.secretOfLine(cause, position);
+StatementLine.forEachParty(leaf, party -> {
             Account account = accounts.get(party).orElseThrow();
-            accounts.set(party, account.withLine(lines.write(party, account.lines(), leaf, position), cause));
+            accounts.set(party, account.withLine(lines.write(party, account.lines(), leaf, position), secret));
         });
     }
 }

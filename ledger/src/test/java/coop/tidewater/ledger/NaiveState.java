@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockBody;
@@ -133,7 +134,7 @@ final class NaiveState implements Records {
                 StatementLine line = StatementLine.of(party, leaf, position, timeMillis);
                 lines.computeIfAbsent(party, _ -> new ArrayList<>()).add(line);
                 accounts()
-                        .change(party, found -> found.withLine(found.lines().extend(line, new Encoder()), lastAction));
+                        .change(party, found -> found.withLine(found.lines().extend(line, new Encoder()), Salt.secretOfLine(lastAction, line.position())));
             });
         }
     }

@@ -150,6 +150,7 @@ return () -> new StateSummary.Extent(count, root.join());
 
     /** These records as of the newest sealed block. */
     Run sealed(long[] ascending) {
+cells.prefetch(ascending, ascending.length);
         int bytes = 0;
         for (long number : ascending) {
             bytes += cells.length(number);

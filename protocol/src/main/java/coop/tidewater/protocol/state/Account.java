@@ -300,12 +300,10 @@ public record Account(
         return new Account(key, coop, newSalt, steward, frozen, balance, used, roles, usage, lines, extras);
     }
 
-    /** With a new line, of that action or of one of its payments. */
-    public Account withLine(LineChain newLines, Action cause) {
-        Salt stirred = cause.operation().payments() > 0
-                ? salt.stirredWith(cause.id(), newLines.position())
-                : salt.stirredWith(cause.id());
-        return new Account(key, coop, stirred, steward, frozen, balance, used, roles, usage, newLines, extras);
+    /** @param secret from {@link Salt#secretOfLine} */
+public Account withLine(LineChain newLines, Hash secret) {
+Salt stirred = salt.stirredWith(secret);
+return new Account(key, coop, stirred, steward, frozen, balance, used, roles, usage, newLines, extras);
     }
 
     public Account dismissed() {

@@ -89,8 +89,9 @@ public final class Roles {
         long[] changed = Arrays.copyOf(others, others.length + 1);
         System.arraycopy(others, index, changed, index + 1, others.length - index);
         changed[index] = space << ROLE_BITS | role.code();
-        var changedHosts = new HashMap<>(hostsWithout(space));
-        if (!role.isInSpace()) {
+        Map<Long, Long> changedHosts = hostsWithout(space);
+if (!role.isInSpace()) {
+changedHosts = new HashMap<>(changedHosts);
             changedHosts.put(space, giver);
         }
         return new Roles(changed, changedHosts, hasMore);
@@ -107,7 +108,10 @@ public final class Roles {
     }
 
     private Map<Long, Long> hostsWithout(long space) {
-        var others = new HashMap<>(hosts);
+        if (!hosts.containsKey(space)) {
+return hosts;
+}
+var others = new HashMap<>(hosts);
         others.remove(space);
         return others;
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.state;
 
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -22,9 +23,18 @@ public record Salt(long high, long low) {
 
     /** For a secret that is used many times, each with another number. Nobody can work it out from their own salt. */
     public Salt stirredWith(Hash secret, long use) {
+return stirredWith(forUse(secret, use));
+}
+
+/** What the lines at that position stir in, which are of that action or of one of its payments. */
+public static Hash secretOfLine(Action cause, long position) {
+return cause.operation().payments() > 0 ? forUse(cause.id(), position) : cause.id();
+}
+
+private static Hash forUse(Hash secret, long use) {
         var out = new Encoder(Hash.BYTES + Long.BYTES);
         secret.encode(out);
-        return stirredWith(Hash.of(out.varint(use)));
+        return Hash.of(out.varint(use));
     }
 
     /** With all that stands between an account's co-op and its flags. */

@@ -59,9 +59,7 @@ final class TreeNode {
         return new TreeNode(shelf, UNNUMBERED, TreePage.EMPTY, List.of());
     }
 
-    boolean isChanged() {
-        return isChanged;
-    }
+    
 
     boolean isLeafOf(int entries) {
         return page.isLeaf() && page.count() == entries;
@@ -180,12 +178,14 @@ final class TreeNode {
 
     /** Numbers, hashes and hands over each changed page, children first. */
     PageRef write(IntSupplier freeNumbers, BiConsumer<PageRef, byte[]> put) {
-        TreePage whole = page.isLeaf()
-                ? page
-                : page.withLinks(item -> Optional.ofNullable(children.get(item))
-                        .filter(TreeNode::isChanged)
-                        .map(child -> child.write(freeNumbers, put)));
-        var ref = new PageRef(number == UNNUMBERED ? freeNumbers.getAsInt() : number, TreePage.hashOf(whole.bytes()));
+        TreePage whole = page.isLeaf() ? page : page.copy();
+for (int item = 0; item < children.size(); item++) {
+TreeNode child = children.get(item);
+if (child != null && child.isChanged) {
+whole.setLink(item, child.write(freeNumbers, put));
+}
+}
+var ref = new PageRef(number == UNNUMBERED ? freeNumbers.getAsInt() : number, TreePage.hashOf(whole.bytes()));
         put.accept(ref, whole.bytes());
         return ref;
     }
