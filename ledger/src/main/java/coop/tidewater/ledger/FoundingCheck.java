@@ -59,8 +59,8 @@ final class FoundingCheck {
         MalformedException.require(founded.hasState(), "it has another root");
         try (SnapshotStore _ = founded.vault().shelf();
                 State state = founded.books().state()) {
-            state.forEachTreePage(_ -> {});
-            MalformedException.require(state.firstWrongPost(this::isLeftOut).isEmpty(), "a post is wrong or missing");
+            state.certifiedTrees().forEachTreePage(_ -> {});
+            MalformedException.require(state.certifiedPosts().firstWrongPost(this::isLeftOut).isEmpty(), "a post is wrong or missing");
         }
     }
 

@@ -77,7 +77,7 @@ public final class LedgerView implements SealingView {
         long end = span.through().pages() * Post.PER_PAGE;
         return LongStream.iterate(first - first % Erasures.POSTS, start -> start < end, start -> start + Erasures.POSTS)
                 .flatMap(start ->
-                        state().certifiedErasures(start).toBits().stream().mapToLong(place -> start + place))
+                        state().certifiedPosts().erasuresOf(start).toBits().stream().mapToLong(place -> start + place))
                 .filter(post -> first <= post && post < end);
     }
 

@@ -57,7 +57,7 @@ final class OwnCopy implements WholeCopy {
 
     @Override
     public Hash pageRoot(long page) {
-        return ledger.books().state().pageRoot(page, archives);
+        return ledger.books().state().certifiedPosts().pageRoot(page, archives);
     }
 
     @Override
@@ -65,7 +65,7 @@ final class OwnCopy implements WholeCopy {
         State state = ledger.books().state();
         Hash root = pageRoot(number);
         var copies = new ArrayList<WholePage>();
-        state.beginningOf(number, Post.PER_PAGE, root).ifPresent(copies::add);
+        state.certifiedPosts().beginningOf(number, Post.PER_PAGE, root).ifPresent(copies::add);
         BooleanSupplier isWhole = () -> !copies.isEmpty()
                 && joined(copies, isTextWanted, state).posts().stream()
                         .noneMatch(post -> post.isErased() && isTextWanted.test(post.number()));

@@ -48,7 +48,7 @@ int place = 0;
                 .flatMap(claim -> claim.touches().stream())
                 .toList();
         if (allowed.size() > MANY_TOUCHES) {
-            byOwner(allowed.stream()).parallelStream().forEach(state::fetch);
+            byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
         return new RoundActions(actions, deferred);
     }
@@ -94,7 +94,7 @@ return Optional.empty();
         Collection<List<Touches.Touch>> wanted = byOwner(event.actions().stream()
                 .flatMap(action -> touches.of(action).stream())
                 .limit(TouchRation.LEAST_PER_BLOCK / 4));
-        return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state::fetch));
+        return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
     }
 
     private static Collection<List<Touches.Touch>> byOwner(Stream<Touches.Touch> touches) {

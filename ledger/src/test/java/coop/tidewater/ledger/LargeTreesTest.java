@@ -83,7 +83,7 @@ class LargeTreesTest {
     void aReaderWhosePagesAreOverwrittenMeanwhileBeginsAgain() {
         State state = donor.books().state();
         var tries = new AtomicInteger();
-        byte[] root = state.withPages(
+        byte[] root = state.certifiedTrees().withPages(
                 () -> state.certifiedSpace(0).flatMap(Space::rootPage).orElseThrow(), (ref, pages) -> {
                     if (tries.incrementAndGet() == 1) {
                         IntStream.range(0, 4).forEach(member -> act(member, member + 1, new Operation.Leave(0)));
@@ -122,7 +122,7 @@ class LargeTreesTest {
 
     private static List<Hash> pagesOf(Ledger ledger) {
         var hashes = new ArrayList<Hash>();
-        ledger.books().state().forEachTreePage(page -> hashes.add(TreePage.hashOf(page)));
+        ledger.books().state().certifiedTrees().forEachTreePage(page -> hashes.add(TreePage.hashOf(page)));
         return hashes;
     }
 

@@ -67,7 +67,7 @@ final class NaiveState implements Records {
 
     /** Copies a ledger's state out through proved reads. */
     NaiveState(Ledger ledger) {
-        ledger.books().state().forEachTreePage(page -> treePages.put(TreePage.hashOf(page), page));
+        ledger.books().state().certifiedTrees().forEachTreePage(page -> treePages.put(TreePage.hashOf(page), page));
         readAll(ledger, account -> new Query.OfNumber(account, 0))
                 .map(NumberedAccount::account)
                 .forEach(accountList::add);

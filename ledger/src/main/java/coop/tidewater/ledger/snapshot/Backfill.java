@@ -109,7 +109,7 @@ public final class Backfill {
             return Delivery.FORGED;
         }
         long firstPost = page.posts().getFirst().number();
-        Erasures erasures = state.certifiedErasures(firstPost);
+        Erasures erasures = state.certifiedPosts().erasuresOf(firstPost);
         var bodies = new Run.Builder(Table.POST_BODIES);
         page.posts().stream()
                 .filter(whole -> !whole.isErased() && !erasures.has(whole.number()))
@@ -158,7 +158,7 @@ public final class Backfill {
     /** Its place in the page; or the last, if all that it lacked have been erased. */
     private int firstLackingText(long page) {
         long firstPost = page * Post.PER_PAGE;
-        Erasures erasures = state.certifiedErasures(firstPost);
+        Erasures erasures = state.certifiedPosts().erasuresOf(firstPost);
         int last = sizeOf(page) - 1;
         return IntStream.range(0, last)
                 .filter(place -> !erasures.has(firstPost + place)

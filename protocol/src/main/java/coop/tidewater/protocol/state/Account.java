@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.state;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.action.Action;

@@ -1,0 +1,262 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.lines.ArchivedLines;
+import coop.tidewater.ledger.lines.LineSource;
+import coop.tidewater.ledger.rules.Charge;
+import coop.tidewater.ledger.snapshot.Arrears;
+import coop.tidewater.ledger.snapshot.Backfill;
+import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.ledger.snapshot.Manifest;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.snapshot.Restorable;
+import coop.tidewater.ledger.snapshot.Restoration;
+import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.snapshot.SnapshotStore;
+import coop.tidewater.ledger.snapshot.Staging;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.quota.OverQuota;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a ledger's state, if it has one. It loads it at a start, and replaces it by a snapshot. */
+final class StateHolder {
+private record Target(Anchor block, List<EpochChange> changes, Restoration restoration) {}
+
+final SkippedBlocks skipped;
+final SkippedLines skippedLines;
+
+private final Genesis genesis;
+private final Storage vault;
+private final Cadence cadence;
+private volatile @Nullable LoadedState books;
+private volatile Anchor lastSeen;
+private @Nullable Target target;
+
+/** Readers cannot stop the node, so they leave what they find for the writer. */
+private volatile @Nullable StoreException damage;
+
+StateHolder(Genesis genesis, Storage vault, Cadence cadence) {
+        Checkpoint checkpoint = Checkpoint.read(vault.store(), genesis);
+        this.genesis = genesis;
+        this.vault = vault;
+        this.cadence = cadence;
+        this.lastSeen = checkpoint.anchor();
+        this.skipped = new SkippedBlocks(vault, checkpoint.anchor().header().height());
+        this.skippedLines = new SkippedLines(vault);
+        this.books = vault.staging().isOverwriting()
+                ? null
+                : LoadedState.open(
+                                genesis,
+                                vault,
+                                checkpoint,
+                                cadence,
+                                vault.history().lineageAfter(lastSeen.header()).newest())
+                        .orElse(null);
+    }
+
+    /** A start that fails may be tried again at once, and two states may not fit in memory. */
+    void resume() {
+        try {
+            Optional<Staging.Whole> staged = vault.staging().committed();
+            if (staged.isPresent()) {
+                install(staged.get());
+            } else if (hasState()) {
+                vault.pruner().opened(books().state());
+                vault.lines().prune(books().state().certifiedGovernance().archives().released().height());
+                books().replayOwnBlocks(vault.history());
+            }
+        } catch (RuntimeException e) {
+            dropState();
+            throw e;
+        }
+    }
+
+    private void dropState() {
+        LoadedState old = books;
+        books = null;
+        if (old != null) {
+            old.state().close();
+        }
+    }
+
+    @Nullable LoadedState loaded() {
+return books;
+}
+
+private boolean hasState() {
+return books != null;
+}
+
+LoadedState books() {
+LoadedState held = books;
+if (held == null) {
+throw new NotHeldException("its state");
+}
+return held;
+}
+
+Anchor certified() {
+LoadedState held = books;
+return held == null ? lastSeen : held.state().anchor();
+}
+
+/** Where the ledger stands while it has no state. */
+Anchor lastSeen() {
+return lastSeen;
+}
+
+void restore(Anchor snapshot, List<EpochChange> changes) {
+        vault.history()
+                .requireAllOf(
+                        vault.history().lineageAfter(snapshot.header(), changes),
+                        certified().header());
+        if (hasState()) {
+            vault.lines().closeVolume();
+            books().archivist().sync();
+        }
+        // Nobody has checked the certificate that came with a block which this ledger had already.
+        Anchor own = certified();
+        Anchor block = snapshot.header().equals(own.header()) ? own : snapshot;
+        Restoration.Place place = hasState() ? Restoration.Place.STAGING : Restoration.Place.TABLES;
+        target = new Target(block, changes, new Restoration(vault.staging(), place, onDisk(), block.header()));
+    }
+
+    private Optional<Restoration.GoodState> onDisk() {
+        return Optional.ofNullable(books)
+                .map(held -> new Restoration.GoodState(
+                        held.archivist().checkpoint().anchor().header().height(),
+                        held.archivist().manifest()));
+    }
+
+    boolean isRestoring() {
+        return target != null;
+    }
+
+    Delivery take(PieceId id, byte[] bytes) {
+        Target goal = target;
+        Delivery delivery;
+        try {
+            if (goal == null) {
+                return hasState() ? books().backfill().take(id, bytes) : Delivery.SURPLUS;
+            }
+            delivery = goal.restoration.take(id, bytes);
+        } catch (MalformedException notAPiece) {
+            return Delivery.FORGED;
+        }
+        goal.restoration.result().ifPresent(whole -> {
+            if (hasState()) {
+                var staged = new Staging.Whole(goal.block, goal.changes, whole.bytes());
+                vault.staging().commit(staged);
+                install(staged);
+            } else {
+                arriveAt(goal, whole.summary());
+            }
+        });
+        return delivery;
+    }
+
+    /** The only moment at which a good state is given up. It needs no peer, and can be done again after a crash. */
+    private void install(Staging.Whole staged) {
+        BlockHeader header = staged.block().header();
+        var inPlace = new Restoration(vault.staging(), Restoration.Place.TABLES, onDisk(), header);
+        lastSeen = certified();
+        dropState();
+        inPlace.take(PieceId.manifestOf(header), staged.manifest());
+        Manifest whole = inPlace.result().orElseThrow(() -> StoreException.damaged("a staged snapshot is not whole"));
+        arriveAt(new Target(staged.block(), staged.changes(), inPlace), whole.summary());
+    }
+
+    /** Loading checks the whole state against the certified root once more, and syncs it. */
+    private void arriveAt(Target goal, StateSummary summary) {
+        Checkpoint last = Checkpoint.read(vault.store(), genesis);
+        Checkpoint checkpoint = last.restoredTo(goal.block, summary.posts().count());
+        vault.disk().drain();
+        Lineage lineage = vault.history().lineageAfter(goal.block.header(), goal.changes);
+        LoadedState loaded = LoadedState.open(genesis, vault, checkpoint, cadence, lineage.newest())
+                .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
+        var batch = new Batch();
+        History.save(goal.block, goal.changes, batch);
+        // The ledger's own blocks since its last checkpoint are in no index that was saved.
+        skipped.note(last.anchor().header().height() + 1, goal.block.header().height(), batch);
+        skippedLines.note(last.anchor().header(), checkpoint.ordinal(), loaded.state(), batch);
+        batch.add(checkpoint.toRun());
+        vault.staging().clearWith(batch);
+        loaded.replayOwnBlocks(vault.history());
+        books = loaded;
+        target = null;
+    }
+
+    Shortfall takeShortfall() {
+        if (target != null) {
+            return target.restoration.takeShortfall();
+        }
+        return hasState() ? books().backfill().takeShortfall() : new Shortfall(false, List.of(), List.of(), 0);
+    }
+
+    void requireUndamaged() {
+StoreException found = damage;
+if (found != null) {
+throw found;
+}
+}
+
+<T> T reading(Supplier<T> read) {
+        LoadedState begunIn = books;
+        try {
+            return read.get();
+        } catch (StoreException e) {
+            if (e.isDamage()) {
+                if (!Objects.equals(books, begunIn)) {
+                    // A snapshot has changed the disk under it.
+                    throw new NotHeldException("its state");
+                }
+                damage = e;
+            }
+            throw e;
+        }
+    }
+}

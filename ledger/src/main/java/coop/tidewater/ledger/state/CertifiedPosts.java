@@ -1,0 +1,155 @@
+package coop.tidewater.ledger.state;
+
+import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.rules.Charge;
+import coop.tidewater.ledger.rules.LedgerRules;
+import coop.tidewater.ledger.rules.PageSource;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.Touches;
+import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.CellLog;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.ledger.tree.OffHeap;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.action.Subject;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.proof.WholePage;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.AccountCard;
+import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.Erasures;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NumberPage;
+import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.Owner;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.state.StateRecord;
+import coop.tidewater.protocol.state.StateSummary;
+import coop.tidewater.protocol.state.StateTable;
+import coop.tidewater.protocol.state.Version1Run;
+import coop.tidewater.protocol.tree.OwnerTree;
+import coop.tidewater.protocol.tree.TreeProof;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The pages of posts and the erasures, as of a state's newest certified block. The disk is never read under the state's lock. */
+public final class CertifiedPosts {
+private final State state;
+private final PostArray posts;
+private final ErasureArray erasures;
+private final PostReader postReader;
+
+CertifiedPosts(State state, PostArray posts, ErasureArray erasures, PostReader postReader) {
+this.state = state;
+this.posts = posts;
+this.erasures = erasures;
+this.postReader = postReader;
+}
+
+/** The certified root of a full page, even of one that is dropped. */
+    public Hash pageRoot(long page, ArchiveSource archives) {
+        return postReader.rootOf(lookUp(page), archives);
+    }
+
+    public Erasures erasuresOf(long post) {
+        long record = Erasures.numberFor(post);
+        return withErasures(() -> record, group -> group.get(record));
+    }
+
+    /** Reads under the lock, with the certified group that has a record of erasures. The disk is asked for that before the lock is taken. */
+    <T> T withErasures(LongSupplier record, Function<ErasureArray.Group, T> read) {
+        while (true) {
+            ErasureArray.Lookup sought = state.reading(() -> erasures.lookUp(record.getAsLong()));
+            Optional<ErasureArray.Group> group = erasures.read(sought);
+            Optional<T> result = state.reading(() -> {
+                ErasureArray.Lookup now = erasures.lookUp(record.getAsLong());
+                return now.first() == sought.first() && now.root().equals(sought.root())
+                        ? Optional.of(read.apply(group.orElseThrow(() -> ErasureArray.damaged(now.first()))))
+                        : Optional.empty();
+            });
+            if (result.isPresent()) {
+                return result.get();
+            }
+        }
+    }
+
+    /** The first so many posts of a page, for a peer, if they have that root. Bodies that are erased or not held are left empty. */
+    public Optional<WholePage> beginningOf(long page, int count, Hash root) {
+        return page < Math.ceilDiv(state.certifiedPostCount(), Post.PER_PAGE)
+                ? postReader.beginning(lookUp(page), count, root)
+                : Optional.empty();
+    }
+
+    /** Throws unless the archive holds that full page, whether this node does or not. */
+    public void checkPageIn(ArchiveReader archive, long page) {
+        postReader.archivedPage(lookUp(page), archive);
+    }
+
+    /**
+     * Hashes every post that is held, and gives the first of a page that is wrong. Only the writer may call it.
+     *
+     * @param erasedLater by blocks after this state. A page that was fetched after those has come without their bodies
+     */
+    public OptionalLong firstWrongPost(LongPredicate erasedLater) {
+        return LongStream.range(posts.firstKeptPage(), posts.certifiedTree().size())
+                .mapToObj(this::lookUp)
+                .filter(lookup -> lookup.holding() == PageLookup.Holding.ALL)
+                .filter(lookup -> postReader
+                        .beginning(
+                                lookup,
+                                (int) Math.min(Post.PER_PAGE, state.certifiedPostCount() - lookup.firstPost()),
+                                lookup.root())
+                        .filter(page -> page.posts().stream()
+                                .allMatch(whole -> !whole.isErased()
+                                        || lookup.erasures().has(whole.number())
+                                        || erasedLater.test(whole.number())))
+                        .isEmpty())
+                .mapToLong(PageLookup::firstPost)
+                .findFirst();
+    }
+
+    PageLookup lookUp(long page) {
+        return withErasures(() -> Erasures.numberFor(page * Post.PER_PAGE), group -> lookUp(page, group));
+    }
+
+    PageLookup lookUp(long page, ErasureArray.Group group) {
+        return posts.lookUp(
+                page,
+                group.get(Erasures.numberFor(page * Post.PER_PAGE)),
+                state.certifiedGovernance().archives().released().pages());
+    }
+
+    }
