@@ -1,12 +1,12 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.ledger.lines.LineLog;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ final class BlockDraft {
 
     private void writeLines(BlockBody.Leaf leaf, Action cause, long position) {
         Hash secret = Salt.secretOfLine(cause, position);
-StatementLine.forEachParty(leaf, party -> {
+        StatementLine.forEachParty(leaf, party -> {
             Account account = accounts.get(party).orElseThrow();
             accounts.set(party, account.withLine(lines.write(party, account.lines(), leaf, position), secret));
         });

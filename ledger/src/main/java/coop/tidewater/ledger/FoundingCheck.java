@@ -60,7 +60,8 @@ final class FoundingCheck {
         try (SnapshotStore _ = founded.vault().shelf();
                 State state = founded.books().state()) {
             state.certifiedTrees().forEachTreePage(_ -> {});
-            MalformedException.require(state.certifiedPosts().firstWrongPost(this::isLeftOut).isEmpty(), "a post is wrong or missing");
+            MalformedException.require(
+                    state.certifiedPosts().firstWrongPost(this::isLeftOut).isEmpty(), "a post is wrong or missing");
         }
     }
 

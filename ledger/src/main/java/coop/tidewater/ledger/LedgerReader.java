@@ -6,31 +6,17 @@ import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
-import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Backfill;
-import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Donor;
-import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restorable;
-import coop.tidewater.ledger.snapshot.Restoration;
-import coop.tidewater.ledger.snapshot.Shortfall;
-import coop.tidewater.ledger.snapshot.SnapshotStore;
-import coop.tidewater.ledger.snapshot.Staging;
 import coop.tidewater.ledger.state.NotHeldException;
-import coop.tidewater.ledger.state.State;
-import coop.tidewater.ledger.store.Batch;
-import coop.tidewater.ledger.store.FoundingFiles;
-import coop.tidewater.ledger.store.RocksStore;
-import coop.tidewater.ledger.store.Store;
-import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
@@ -47,34 +33,24 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
-import coop.tidewater.protocol.state.StateSummary;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** What any thread may ask of a {@link Ledger}: its certified state, and its receipts, blocks and snapshots. */
 public abstract sealed class LedgerReader implements Donor, Restorable permits Ledger {
-final Genesis genesis;
-final Storage vault;
-final StateHolder holder;
+    final Genesis genesis;
+    final Storage vault;
+    final StateHolder holder;
 
-LedgerReader(Genesis genesis, Storage vault, StateHolder holder) {
-this.genesis = genesis;
-this.vault = vault;
-this.holder = holder;
-}
+    LedgerReader(Genesis genesis, Storage vault, StateHolder holder) {
+        this.genesis = genesis;
+        this.vault = vault;
+        this.holder = holder;
+    }
 
-Storage vault() {
+    Storage vault() {
         return vault;
     }
 
@@ -85,10 +61,6 @@ Storage vault() {
     long firstNotSkippedFrom(long height) {
         return holder.skipped.firstOutsideGapsFrom(height);
     }
-
-    
-
-    
 
     public Genesis genesis() {
         return genesis;
@@ -364,16 +336,19 @@ Storage vault() {
 
     @Override
     public Optional<Answer> provedGovernance() {
-        return Optional.ofNullable(holder.loaded()).map(held -> held.state().read(new Query.OfGovernance(), ArchiveSource.NONE));
+        return Optional.ofNullable(holder.loaded())
+                .map(held -> held.state().read(new Query.OfGovernance(), ArchiveSource.NONE));
     }
 
     @Override
     public Optional<byte[]> piece(PieceId id) {
         try {
             if (id.kind() != PieceId.Kind.POSTS) {
-                return vault.shelf().piece(id, Optional.ofNullable(holder.loaded()).map(LoadedState::state));
+                return vault.shelf()
+                        .piece(id, Optional.ofNullable(holder.loaded()).map(LoadedState::state));
             }
-            return holder.reading(() -> books().state().certifiedPosts().beginningOf(id.number(), id.offset(), id.root()))
+            return holder.reading(
+                            () -> books().state().certifiedPosts().beginningOf(id.number(), id.offset(), id.root()))
                     .map(page -> Backfill.answerTo(id, page));
         } catch (NotHeldException beingRestored) {
             return Optional.empty();
@@ -384,5 +359,4 @@ Storage vault() {
     public Optional<byte[]> chainsBefore(long firstHeight, long lastHeight) {
         return holder.reading(() -> holder.skippedLines.chainsBefore(firstHeight, lastHeight));
     }
-
-    }
+}

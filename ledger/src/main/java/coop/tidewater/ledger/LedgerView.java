@@ -76,8 +76,8 @@ public final class LedgerView implements SealingView {
         long first = span.after().pages() * Post.PER_PAGE;
         long end = span.through().pages() * Post.PER_PAGE;
         return LongStream.iterate(first - first % Erasures.POSTS, start -> start < end, start -> start + Erasures.POSTS)
-                .flatMap(start ->
-                        state().certifiedPosts().erasuresOf(start).toBits().stream().mapToLong(place -> start + place))
+                .flatMap(start -> state().certifiedPosts().erasuresOf(start).toBits().stream()
+                        .mapToLong(place -> start + place))
                 .filter(post -> first <= post && post < end);
     }
 

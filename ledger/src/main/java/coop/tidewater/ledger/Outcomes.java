@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.ArrayList;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.DenseTree;
@@ -8,55 +7,56 @@ import coop.tidewater.ledger.tree.Leaves;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The ids and outcomes of one block's actions, with their tree. It is flat, since it is kept for some seconds. */
 final class Outcomes {
     static final class Builder {
-private final Run.Builder leaves;
-private final List<Outcome> outcomes;
+        private final Run.Builder leaves;
+        private final List<Outcome> outcomes;
 
-Builder(int expected) {
-this.leaves = new Run.Builder(Table.BLOCK_BODIES, expected, Hash.BYTES + Integer.BYTES);
-this.outcomes = new ArrayList<>(expected);
-}
+        Builder(int expected) {
+            this.leaves = new Run.Builder(Table.BLOCK_BODIES, expected, Hash.BYTES + Integer.BYTES);
+            this.outcomes = new ArrayList<>(expected);
+        }
 
-void add(BlockBody.Leaf leaf) {
-leaves.add(outcomes.size(), out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
-outcomes.add(leaf.outcome());
-}
+        void add(BlockBody.Leaf leaf) {
+            leaves.add(
+                    outcomes.size(),
+                    out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
+            outcomes.add(leaf.outcome());
+        }
 
-int size() {
-return outcomes.size();
-}
+        int size() {
+            return outcomes.size();
+        }
 
-Outcomes build() {
-return new Outcomes(leaves.build(), outcomes);
-}
-}
+        Outcomes build() {
+            return new Outcomes(leaves.build(), outcomes);
+        }
+    }
 
-/** Each begins with its id. */
-private final Run leaves;
+    /** Each begins with its id. */
+    private final Run leaves;
 
-private final List<Outcome> outcomes;
-private final DenseTree tree = new DenseTree();
+    private final List<Outcome> outcomes;
+    private final DenseTree tree = new DenseTree();
 
-private Outcomes(Run leaves, List<Outcome> outcomes) {
-this.leaves = leaves;
-this.outcomes = outcomes;
-tree.set(Leaves.hashing(leaves));
-}
+    private Outcomes(Run leaves, List<Outcome> outcomes) {
+        this.leaves = leaves;
+        this.outcomes = outcomes;
+        tree.set(Leaves.hashing(leaves));
+    }
 
-static Outcomes of(List<BlockBody.Leaf> leaves) {
-var builder = new Builder(leaves.size());
-leaves.forEach(builder::add);
-return builder.build();
-}
+    static Outcomes of(List<BlockBody.Leaf> leaves) {
+        var builder = new Builder(leaves.size());
+        leaves.forEach(builder::add);
+        return builder.build();
+    }
 
-int size() {
+    int size() {
         return outcomes.size();
     }
 
@@ -86,7 +86,7 @@ int size() {
 
     /** Or -1. */
     int indexOf(Hash id) {
-var bytes = ByteBuffer.wrap(leaves.values());
+        var bytes = ByteBuffer.wrap(leaves.values());
         for (int i = 0; i < outcomes.size(); i++) {
             if (bytes.getLong(leaves.start(i)) == id.first() && id(i).equals(id)) {
                 return i;

@@ -1,14 +1,14 @@
 package coop.tidewater.ledger;
 
-import java.util.Arrays;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.state.Account;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -26,9 +26,9 @@ record RoundActions(List<Action> all, BitSet deferred) {
         var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis);
         var actions = new ArrayList<Action>();
         events.forEach(event -> actions.addAll(event.actions()));
-state.prefetchAccounts(signersInSpaces(actions));
-var claims = new ArrayList<TouchRation.Claim>();
-int place = 0;
+        state.prefetchAccounts(signersInSpaces(actions));
+        var claims = new ArrayList<TouchRation.Claim>();
+        int place = 0;
         for (CheckedEvent event : events) {
             for (Action action : event.actions()) {
                 List<Touches.Touch> own = touches.of(action);
@@ -43,10 +43,12 @@ int place = 0;
             }
         }
         BitSet deferred = TouchRation.deferred(claims, last.height() + 1, timeMillis - last.timeMillis());
-        List<Touches.Touch> allowed = state.pages().areAllInMemory() ? List.of() : claims.stream()
-                .filter(claim -> !deferred.get(claim.place()))
-                .flatMap(claim -> claim.touches().stream())
-                .toList();
+        List<Touches.Touch> allowed = state.pages().areAllInMemory()
+                ? List.of()
+                : claims.stream()
+                        .filter(claim -> !deferred.get(claim.place()))
+                        .flatMap(claim -> claim.touches().stream())
+                        .toList();
         if (allowed.size() > MANY_TOUCHES) {
             byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
@@ -54,18 +56,18 @@ int place = 0;
     }
 
     /** Their roles are about to be read. */
-private static long[] signersInSpaces(List<Action> actions) {
-var signers = new long[actions.size()];
-int count = 0;
-for (Action action : actions) {
-if (action.operation() instanceof Operation.InSpace) {
-signers[count++] = action.signer();
-}
-}
-return Arrays.copyOf(signers, count);
-}
+    private static long[] signersInSpaces(List<Action> actions) {
+        var signers = new long[actions.size()];
+        int count = 0;
+        for (Action action : actions) {
+            if (action.operation() instanceof Operation.InSpace) {
+                signers[count++] = action.signer();
+            }
+        }
+        return Arrays.copyOf(signers, count);
+    }
 
-List<Action> tried() {
+    List<Action> tried() {
         return deferred.isEmpty() ? all : placesOfTried().mapToObj(all::get).toList();
     }
 
@@ -84,9 +86,9 @@ List<Action> tried() {
 
     /** Any thread may call it. It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
     static Optional<Runnable> prefetchOf(CheckedEvent event, State state) {
-if (state.pages().areAllInMemory()) {
-return Optional.empty();
-}
+        if (state.pages().areAllInMemory()) {
+            return Optional.empty();
+        }
         var touches = new Touches(
                 state::certifiedAccount,
                 state::certifiedSpace,

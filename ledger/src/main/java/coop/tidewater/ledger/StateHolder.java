@@ -1,85 +1,45 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.archive.ArchiveReader;
-import coop.tidewater.ledger.archive.ArchiveSource;
-import coop.tidewater.ledger.archive.ArchivedPosts;
-import coop.tidewater.ledger.lines.ArchivedLines;
-import coop.tidewater.ledger.lines.LineSource;
-import coop.tidewater.ledger.rules.Charge;
-import coop.tidewater.ledger.snapshot.Arrears;
-import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.snapshot.Delivery;
-import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Restoration;
 import coop.tidewater.ledger.snapshot.Shortfall;
-import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.snapshot.Staging;
 import coop.tidewater.ledger.state.NotHeldException;
-import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
-import coop.tidewater.ledger.store.FoundingFiles;
-import coop.tidewater.ledger.store.RocksStore;
-import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Standing;
-import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.proof.UnprovedException;
-import coop.tidewater.protocol.quota.OverQuota;
-import coop.tidewater.protocol.roster.Committee;
-import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.Coop;
-import coop.tidewater.protocol.state.Governance;
-import coop.tidewater.protocol.state.Role;
-import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.MalformedException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a ledger's state, if it has one. It loads it at a start, and replaces it by a snapshot. */
 final class StateHolder {
-private record Target(Anchor block, List<EpochChange> changes, Restoration restoration) {}
+    private record Target(Anchor block, List<EpochChange> changes, Restoration restoration) {}
 
-final SkippedBlocks skipped;
-final SkippedLines skippedLines;
+    final SkippedBlocks skipped;
+    final SkippedLines skippedLines;
 
-private final Genesis genesis;
-private final Storage vault;
-private final Cadence cadence;
-private volatile @Nullable LoadedState books;
-private volatile Anchor lastSeen;
-private @Nullable Target target;
+    private final Genesis genesis;
+    private final Storage vault;
+    private final Cadence cadence;
+    private volatile @Nullable LoadedState books;
+    private volatile Anchor lastSeen;
+    private @Nullable Target target;
 
-/** Readers cannot stop the node, so they leave what they find for the writer. */
-private volatile @Nullable StoreException damage;
+    /** Readers cannot stop the node, so they leave what they find for the writer. */
+    private volatile @Nullable StoreException damage;
 
-StateHolder(Genesis genesis, Storage vault, Cadence cadence) {
+    StateHolder(Genesis genesis, Storage vault, Cadence cadence) {
         Checkpoint checkpoint = Checkpoint.read(vault.store(), genesis);
         this.genesis = genesis;
         this.vault = vault;
@@ -106,7 +66,12 @@ StateHolder(Genesis genesis, Storage vault, Cadence cadence) {
                 install(staged.get());
             } else if (hasState()) {
                 vault.pruner().opened(books().state());
-                vault.lines().prune(books().state().certifiedGovernance().archives().released().height());
+                vault.lines()
+                        .prune(books().state()
+                                .certifiedGovernance()
+                                .archives()
+                                .released()
+                                .height());
                 books().replayOwnBlocks(vault.history());
             }
         } catch (RuntimeException e) {
@@ -123,33 +88,34 @@ StateHolder(Genesis genesis, Storage vault, Cadence cadence) {
         }
     }
 
-    @Nullable LoadedState loaded() {
-return books;
-}
+    @Nullable
+    LoadedState loaded() {
+        return books;
+    }
 
-private boolean hasState() {
-return books != null;
-}
+    private boolean hasState() {
+        return books != null;
+    }
 
-LoadedState books() {
-LoadedState held = books;
-if (held == null) {
-throw new NotHeldException("its state");
-}
-return held;
-}
+    LoadedState books() {
+        LoadedState held = books;
+        if (held == null) {
+            throw new NotHeldException("its state");
+        }
+        return held;
+    }
 
-Anchor certified() {
-LoadedState held = books;
-return held == null ? lastSeen : held.state().anchor();
-}
+    Anchor certified() {
+        LoadedState held = books;
+        return held == null ? lastSeen : held.state().anchor();
+    }
 
-/** Where the ledger stands while it has no state. */
-Anchor lastSeen() {
-return lastSeen;
-}
+    /** Where the ledger stands while it has no state. */
+    Anchor lastSeen() {
+        return lastSeen;
+    }
 
-void restore(Anchor snapshot, List<EpochChange> changes) {
+    void restore(Anchor snapshot, List<EpochChange> changes) {
         vault.history()
                 .requireAllOf(
                         vault.history().lineageAfter(snapshot.header(), changes),
@@ -238,13 +204,13 @@ void restore(Anchor snapshot, List<EpochChange> changes) {
     }
 
     void requireUndamaged() {
-StoreException found = damage;
-if (found != null) {
-throw found;
-}
-}
+        StoreException found = damage;
+        if (found != null) {
+            throw found;
+        }
+    }
 
-<T> T reading(Supplier<T> read) {
+    <T> T reading(Supplier<T> read) {
         LoadedState begunIn = books;
         try {
             return read.get();

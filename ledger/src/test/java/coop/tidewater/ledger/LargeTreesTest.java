@@ -83,13 +83,15 @@ class LargeTreesTest {
     void aReaderWhosePagesAreOverwrittenMeanwhileBeginsAgain() {
         State state = donor.books().state();
         var tries = new AtomicInteger();
-        byte[] root = state.certifiedTrees().withPages(
-                () -> state.certifiedSpace(0).flatMap(Space::rootPage).orElseThrow(), (ref, pages) -> {
-                    if (tries.incrementAndGet() == 1) {
-                        IntStream.range(0, 4).forEach(member -> act(member, member + 1, new Operation.Leave(0)));
-                    }
-                    return pages.get(new Owner(Owner.Kind.SPACE, 0), ref);
-                });
+        byte[] root = state.certifiedTrees()
+                .withPages(
+                        () -> state.certifiedSpace(0).flatMap(Space::rootPage).orElseThrow(), (ref, pages) -> {
+                            if (tries.incrementAndGet() == 1) {
+                                IntStream.range(0, 4)
+                                        .forEach(member -> act(member, member + 1, new Operation.Leave(0)));
+                            }
+                            return pages.get(new Owner(Owner.Kind.SPACE, 0), ref);
+                        });
 
         assertThat(tries).hasValue(2);
         assertThat(pagesOf(donor)).contains(TreePage.hashOf(root));

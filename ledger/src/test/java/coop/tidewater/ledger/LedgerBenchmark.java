@@ -1,8 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.Queue;
-import java.util.TreeMap;
-import java.util.Map;
 import com.sun.management.OperatingSystemMXBean;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.FoundingFiles;
@@ -32,7 +29,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,8 +71,8 @@ final class LedgerBenchmark {
     private static final int BODY_BYTES = Integer.getInteger("bodyBytes", 189);
     private static final int CERTIFICATE_LAG_BLOCKS = 2;
     private static final int WARM_UP_SECONDS = Integer.getInteger("warmUp", 20);
- private static final int EVENTS_PER_BLOCK = 250;
- private static final int ORDERING_BLOCKS = 3;
+    private static final int EVENTS_PER_BLOCK = 250;
+    private static final int ORDERING_BLOCKS = 3;
     private static final Cadence CADENCE = new Cadence(
             Cadence.STANDARD.blocksPerSync(),
             Cadence.STANDARD.blocksPerCheckpoint(),
@@ -84,9 +84,10 @@ final class LedgerBenchmark {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Executor prefetcher = Executors.newFixedThreadPool(2, Thread.ofPlatform().name("prefetch").factory());
- private final Queue<List<CheckedEvent>> unordered = new ArrayDeque<>();
- private final List<Action> unsent = new ArrayList<>();
+    private final Executor prefetcher =
+            Executors.newFixedThreadPool(2, Thread.ofPlatform().name("prefetch").factory());
+    private final Queue<List<CheckedEvent>> unordered = new ArrayDeque<>();
+    private final List<Action> unsent = new ArrayList<>();
     private final Ledger ledger;
     private final StateSummary founded;
     private final int[] nextNumbers;
@@ -111,7 +112,12 @@ final class LedgerBenchmark {
         Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.resolve("genesis")));
         RocksStore store = RocksStore.open(folder.resolve("ledger"));
         store.foundFrom(new FoundingFiles(folder.resolve("founding")));
-        Ledger ledger = Ledger.open(genesis, store, Executors.newSingleThreadExecutor(Thread.ofPlatform().name("disk").factory()), CADENCE);
+        Ledger ledger = Ledger.open(
+                genesis,
+                store,
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("disk").factory()),
+                CADENCE);
         System.out.printf(
                 "opened in %.1f s at position %d%n",
                 (System.nanoTime() - start) / 1e9, ledger.applied().position());
@@ -159,9 +165,9 @@ final class LedgerBenchmark {
         reads.set(0);
         long writtenBefore = ofProcess("io", "wchar");
         Map<String, Long> threadsBefore = cpuNanosByThread();
-Timings timings = runBlocks(blockActions, seconds, true);
-reportThreads(threadsBefore, timings.makingNanos, (long) timings.applyNanos.length * blockActions);
-long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
+        Timings timings = runBlocks(blockActions, seconds, true);
+        reportThreads(threadsBefore, timings.makingNanos, (long) timings.applyNanos.length * blockActions);
+        long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
         long ledgerNanos = processCpuNanos() - cpuBefore - timings.makingNanos - readerNanos;
         long written = ofProcess("io", "wchar") - writtenBefore;
         report("apply", timings.applyNanos, blockActions);
@@ -199,12 +205,17 @@ long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
         long payments = -ledger.applied().position() - batches.size();
         long cpuBefore = processCpuNanos();
         long pausedBefore = collectorMillis();
-Map<String, Long> threadsBefore = cpuNanosByThread();
-long start = System.nanoTime();
+        Map<String, Long> threadsBefore = cpuNanosByThread();
+        long start = System.nanoTime();
         var uncertified = new ArrayDeque<Applied>();
         batches.stream().gather(Gatherers.windowFixed(blockBatches)).forEach(block -> {
             var event = new CheckedEvent(Hash.ZERO, 0, block, List.of());
-            uncertified.add(ledger.apply(0, ledger.applied().nextRound(), Math.max(System.currentTimeMillis(), ledger.applied().timeMillis() + 500), List.of(event))
+            uncertified.add(ledger.apply(
+                            0,
+                            ledger.applied().nextRound(),
+                            Math.max(
+                                    System.currentTimeMillis(), ledger.applied().timeMillis() + 500),
+                            List.of(event))
                     .orElseThrow());
             if (uncertified.size() > CERTIFICATE_LAG_BLOCKS) {
                 ledger.certify(Town.certified(uncertified.remove()));
@@ -213,7 +224,7 @@ long start = System.nanoTime();
         uncertified.forEach(applied -> ledger.certify(Town.certified(applied)));
         ledger.sync();
         payments += ledger.applied().position();
-reportThreads(threadsBefore, 0, payments);
+        reportThreads(threadsBefore, 0, payments);
         System.out.printf(
                 "%d payments of %.1f bytes applied, certified and synced in %.1f s; %.1f core-seconds, collector %d ms%n",
                 payments,
@@ -261,15 +272,17 @@ reportThreads(threadsBefore, 0, payments);
         for (int block = 0; block < apply.length; block++) {
             making -= THREADS.getCurrentThreadCpuTime();
             while (unordered.size() < ORDERING_BLOCKS) {
-List<CheckedEvent> admitted = nextEvents(blockActions);
-unordered.add(admitted);
-if (PREFETCHES) {
-prefetcher.execute(() -> admitted.forEach(each -> ledger.prefetchOf(each).ifPresent(Runnable::run)));
-}
-}
-making += THREADS.getCurrentThreadCpuTime();
-List<CheckedEvent> events = unordered.remove();
-if (isPaced) { LockSupport.parkNanos(start + 1_000_000_000L * block * blockActions / RATE - System.nanoTime());
+                List<CheckedEvent> admitted = nextEvents(blockActions);
+                unordered.add(admitted);
+                if (PREFETCHES) {
+                    prefetcher.execute(() ->
+                            admitted.forEach(each -> ledger.prefetchOf(each).ifPresent(Runnable::run)));
+                }
+            }
+            making += THREADS.getCurrentThreadCpuTime();
+            List<CheckedEvent> events = unordered.remove();
+            if (isPaced) {
+                LockSupport.parkNanos(start + 1_000_000_000L * block * blockActions / RATE - System.nanoTime());
             }
             long began = System.nanoTime();
             uncertified.add(ledger.apply(0, ledger.applied().nextRound(), System.currentTimeMillis(), events)
@@ -285,19 +298,24 @@ if (isPaced) { LockSupport.parkNanos(start + 1_000_000_000L * block * blockActio
     }
 
     /** As in a network, a quarter of the actions miss their round, so a busy account's numbers come out of order. */
-private List<CheckedEvent> nextEvents(int actions) {
-Stream.generate(this::action).limit(actions + actions / 3 - unsent.size()).forEach(unsent::add);
-Collections.shuffle(unsent, random);
-List<Action> sent = unsent.subList(0, actions);
-var events = new ArrayList<CheckedEvent>();
-sent.stream().map(action -> Action.of(action.bytes().clone())).gather(Gatherers.windowFixed(Math.ceilDiv(actions, EVENTS_PER_BLOCK)))
-.forEach(some -> events.add(new CheckedEvent(Hash.ZERO, 0, LIARS + 1 + events.size(), some, List.of(), List.of())));
-sent.clear();
-IntStream.rangeClosed(1, LIARS).mapToObj(this::flood).forEach(events::add);
-return events;
-}
+    private List<CheckedEvent> nextEvents(int actions) {
+        Stream.generate(this::action)
+                .limit(actions + actions / 3 - unsent.size())
+                .forEach(unsent::add);
+        Collections.shuffle(unsent, random);
+        List<Action> sent = unsent.subList(0, actions);
+        var events = new ArrayList<CheckedEvent>();
+        sent.stream()
+                .map(action -> Action.of(action.bytes().clone()))
+                .gather(Gatherers.windowFixed(Math.ceilDiv(actions, EVENTS_PER_BLOCK)))
+                .forEach(some -> events.add(
+                        new CheckedEvent(Hash.ZERO, 0, LIARS + 1 + events.size(), some, List.of(), List.of())));
+        sent.clear();
+        IntStream.rangeClosed(1, LIARS).mapToObj(this::flood).forEach(events::add);
+        return events;
+    }
 
-private CheckedEvent flood(int liar) {
+    private CheckedEvent flood(int liar) {
         List<Action> joins = Stream.generate(
                         () -> unsigned(random.nextInt(nextNumbers.length), new Operation.Join(random.nextInt(SPACES))))
                 .limit(JOINS_PER_LIAR)
@@ -383,23 +401,24 @@ private CheckedEvent flood(int liar) {
     }
 
     private static void reportThreads(Map<String, Long> before, long makingNanos, long actions) {
-Map<String, Long> threads = cpuNanosByThread();
-before.forEach((name, nanos) -> threads.merge(name, -nanos, Long::sum));
-threads.merge("main", -makingNanos, Long::sum);
-threads.forEach((name, nanos) -> System.out.printf("%s %.2f, ", name, nanos / 1e3 / actions));
-System.out.println("us an action by thread");
-}
+        Map<String, Long> threads = cpuNanosByThread();
+        before.forEach((name, nanos) -> threads.merge(name, -nanos, Long::sum));
+        threads.merge("main", -makingNanos, Long::sum);
+        threads.forEach((name, nanos) -> System.out.printf("%s %.2f, ", name, nanos / 1e3 / actions));
+        System.out.println("us an action by thread");
+    }
 
-private static Map<String, Long> cpuNanosByThread() {
-var nanos = new TreeMap<String, Long>();
-for (Thread thread : Thread.getAllStackTraces().keySet()) {
-Stream.of("main", "ForkJoin", "prefetch", "disk").filter(thread.getName()::startsWith)
-.forEach(name -> nanos.merge(name, THREADS.getThreadCpuTime(thread.threadId()), Long::sum));
-}
-return nanos;
-}
+    private static Map<String, Long> cpuNanosByThread() {
+        var nanos = new TreeMap<String, Long>();
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            Stream.of("main", "ForkJoin", "prefetch", "disk")
+                    .filter(thread.getName()::startsWith)
+                    .forEach(name -> nanos.merge(name, THREADS.getThreadCpuTime(thread.threadId()), Long::sum));
+        }
+        return nanos;
+    }
 
-/** One of Linux's counts. */
+    /** One of Linux's counts. */
     private static long ofProcess(String file, String name) {
         try (Stream<String> lines = Files.lines(Path.of("/proc/self", file))) {
             return lines.filter(line -> line.startsWith(name))

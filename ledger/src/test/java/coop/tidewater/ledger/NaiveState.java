@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockBody;
@@ -20,6 +19,7 @@ import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
@@ -134,7 +134,11 @@ final class NaiveState implements Records {
                 StatementLine line = StatementLine.of(party, leaf, position, timeMillis);
                 lines.computeIfAbsent(party, _ -> new ArrayList<>()).add(line);
                 accounts()
-                        .change(party, found -> found.withLine(found.lines().extend(line, new Encoder()), Salt.secretOfLine(lastAction, line.position())));
+                        .change(
+                                party,
+                                found -> found.withLine(
+                                        found.lines().extend(line, new Encoder()),
+                                        Salt.secretOfLine(lastAction, line.position())));
             });
         }
     }

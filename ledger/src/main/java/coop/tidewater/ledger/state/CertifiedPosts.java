@@ -2,84 +2,32 @@ package coop.tidewater.ledger.state;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
-import coop.tidewater.ledger.rules.Charge;
-import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.PageSource;
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.Touches;
-import coop.tidewater.ledger.store.Batch;
-import coop.tidewater.ledger.store.CellLog;
-import coop.tidewater.ledger.store.Run;
-import coop.tidewater.ledger.store.Store;
-import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.ledger.store.WriteBehind;
-import coop.tidewater.ledger.tree.OffHeap;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Standing;
-import coop.tidewater.protocol.action.Subject;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.PublicKey;
-import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.proof.Answer;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.proof.WholePage;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.AccountCard;
-import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Erasures;
-import coop.tidewater.protocol.state.Governance;
-import coop.tidewater.protocol.state.NumberPage;
-import coop.tidewater.protocol.state.NumberedAccount;
-import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.Post;
-import coop.tidewater.protocol.state.Space;
-import coop.tidewater.protocol.state.StateRecord;
-import coop.tidewater.protocol.state.StateSummary;
-import coop.tidewater.protocol.state.StateTable;
-import coop.tidewater.protocol.state.Version1Run;
-import coop.tidewater.protocol.tree.OwnerTree;
-import coop.tidewater.protocol.tree.TreeProof;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** The pages of posts and the erasures, as of a state's newest certified block. The disk is never read under the state's lock. */
 public final class CertifiedPosts {
-private final State state;
-private final PostArray posts;
-private final ErasureArray erasures;
-private final PostReader postReader;
+    private final State state;
+    private final PostArray posts;
+    private final ErasureArray erasures;
+    private final PostReader postReader;
 
-CertifiedPosts(State state, PostArray posts, ErasureArray erasures, PostReader postReader) {
-this.state = state;
-this.posts = posts;
-this.erasures = erasures;
-this.postReader = postReader;
-}
+    CertifiedPosts(State state, PostArray posts, ErasureArray erasures, PostReader postReader) {
+        this.state = state;
+        this.posts = posts;
+        this.erasures = erasures;
+        this.postReader = postReader;
+    }
 
-/** The certified root of a full page, even of one that is dropped. */
+    /** The certified root of a full page, even of one that is dropped. */
     public Hash pageRoot(long page, ArchiveSource archives) {
         return postReader.rootOf(lookUp(page), archives);
     }
@@ -151,5 +99,4 @@ this.postReader = postReader;
                 group.get(Erasures.numberFor(page * Post.PER_PAGE)),
                 state.certifiedGovernance().archives().released().pages());
     }
-
-    }
+}

@@ -1,81 +1,29 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.ledger.archive.ArchiveReader;
-import coop.tidewater.ledger.archive.ArchiveSource;
-import coop.tidewater.ledger.rules.Charge;
-import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.PageSource;
-import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Touches;
-import coop.tidewater.ledger.store.Batch;
-import coop.tidewater.ledger.store.CellLog;
-import coop.tidewater.ledger.store.Run;
-import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.ledger.store.WriteBehind;
-import coop.tidewater.ledger.tree.OffHeap;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Standing;
-import coop.tidewater.protocol.action.Subject;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.proof.Answer;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.StateProof;
-import coop.tidewater.protocol.proof.WholePage;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.AccountCard;
-import coop.tidewater.protocol.state.Coop;
-import coop.tidewater.protocol.state.Erasures;
-import coop.tidewater.protocol.state.Governance;
-import coop.tidewater.protocol.state.NumberPage;
-import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Owner;
-import coop.tidewater.protocol.state.Post;
-import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
-import coop.tidewater.protocol.state.StateSummary;
-import coop.tidewater.protocol.state.StateTable;
-import coop.tidewater.protocol.state.Version1Run;
 import coop.tidewater.protocol.tree.OwnerTree;
-import coop.tidewater.protocol.tree.TreeProof;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** The owners' trees, as of a state's newest certified block. */
 public final class CertifiedTrees {
-private final State state;
-private final TreePages pages;
+    private final State state;
+    private final TreePages pages;
 
-CertifiedTrees(State state, TreePages pages) {
-this.state = state;
-this.pages = pages;
-}
+    CertifiedTrees(State state, TreePages pages) {
+        this.state = state;
+        this.pages = pages;
+    }
 
-/**
+    /**
      * Reads the owners' trees as certified. Both parts are run again if later blocks have replaced a page meanwhile.
      *
      * @param inMemory runs under the lock, and takes the records that have the trees' roots
@@ -98,7 +46,9 @@ this.pages = pages;
     public void fetch(List<Touches.Touch> touches) {
         Owner owner = touches.getFirst().owner();
         var _ = withPages(
-                () -> state.arrayOf(owner.kind().table()).certified(owner.number()).flatMap(StateRecord::tree),
+                () -> state.arrayOf(owner.kind().table())
+                        .certified(owner.number())
+                        .flatMap(StateRecord::tree),
                 (root, source) -> {
                     var tree = new OwnerTree(root, ref -> source.get(owner, ref));
                     touches.forEach(touch -> touch.fetchFrom(tree));
@@ -116,5 +66,4 @@ this.pages = pages;
                             .ifPresent(root -> pages.walk(new Owner(kind, number), root, visitor)));
         }
     }
-
-    }
+}

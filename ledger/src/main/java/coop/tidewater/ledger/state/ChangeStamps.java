@@ -1,11 +1,9 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.protocol.wire.Decoder;
-import java.lang.invoke.VarHandle;
-
 import coop.tidewater.ledger.tree.Cells;
 import coop.tidewater.ledger.tree.OffHeap;
-import java.util.Arrays;
+import coop.tidewater.protocol.wire.Decoder;
+import java.lang.invoke.VarHandle;
 import java.util.Optional;
 
 /**
@@ -33,23 +31,23 @@ public final class ChangeStamps {
 
     private final Cells cells;
     private long size;
-private int time;
+    private int time;
 
     ChangeStamps(OffHeap memory) {
         this.cells = new Cells(CELL_BYTES, Optional.of(memory));
     }
 
     /** The next block begins. */
-void advance() {
-time = Math.clamp(time + 1L, 0, Integer.MAX_VALUE);
-}
+    void advance() {
+        time = Math.clamp(time + 1L, 0, Integer.MAX_VALUE);
+    }
 
-void prefetch(long[] numbers, int count) {
-cells.prefetch(numbers, count);
-}
+    void prefetch(long[] numbers, int count) {
+        cells.prefetch(numbers, count);
+    }
 
-/** Appends records that are new, until there are so many. */
-void grow(long count) {
+    /** Appends records that are new, until there are so many. */
+    void grow(long count) {
         cells.reserve(count);
         for (; size < count; size++) {
             cells.setInt(size, WHOLE_SINCE, time);
@@ -60,19 +58,21 @@ void grow(long count) {
     }
 
     void note(long number, Decoder before, Decoder after) {
-int lengths = cells.getInt(number, LENGTHS);
-int front = follow(number, FRONT_SINCE, lengths >>> Short.SIZE, Math.min(MAX_END_BYTES, before.commonPrefix(after)));
-int back = follow(number, BACK_SINCE, lengths & MAX_END_BYTES, Math.min(MAX_END_BYTES, before.commonSuffix(after)));
-cells.setInt(number, LENGTHS, front << Short.SIZE | back);
-cells.setInt(number, WHOLE_SINCE, time);
-}
+        int lengths = cells.getInt(number, LENGTHS);
+        int front = follow(
+                number, FRONT_SINCE, lengths >>> Short.SIZE, Math.min(MAX_END_BYTES, before.commonPrefix(after)));
+        int back = follow(
+                number, BACK_SINCE, lengths & MAX_END_BYTES, Math.min(MAX_END_BYTES, before.commonSuffix(after)));
+        cells.setInt(number, LENGTHS, front << Short.SIZE | back);
+        cells.setInt(number, WHOLE_SINCE, time);
+    }
 
-private int follow(long number, int since, int steadyBytes, int sameBytes) {
+    private int follow(long number, int since, int steadyBytes, int sameBytes) {
         if (steadyBytes >= USEFUL_BYTES || sameBytes < USEFUL_BYTES) {
             return Math.min(steadyBytes, sameBytes);
         }
         cells.setInt(number, since, cells.getInt(number, WHOLE_SINCE));
-VarHandle.storeStoreFence(); // A reader who sees the longer end must see its later time.
+        VarHandle.storeStoreFence(); // A reader who sees the longer end must see its later time.
         return sameBytes;
     }
 
@@ -81,7 +81,7 @@ VarHandle.storeStoreFence(); // A reader who sees the longer end must see its la
             return Unchanged.ALL;
         }
         int lengths = cells.getInt(number, LENGTHS);
-VarHandle.loadLoadFence();
+        VarHandle.loadLoadFence();
         return new Unchanged(
                 cells.getInt(number, FRONT_SINCE) <= time ? lengths >>> Short.SIZE : 0,
                 cells.getInt(number, BACK_SINCE) <= time ? lengths & MAX_END_BYTES : 0);

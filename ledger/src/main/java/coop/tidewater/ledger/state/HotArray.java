@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import java.lang.invoke.VarHandle;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -15,6 +14,7 @@ import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.wire.Decoder;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
-
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -40,19 +39,19 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     private record Sealed(Run changes, long count) {}
 
-private final Table table;
+    private final Table table;
     private final Function<Decoder, T> decode;
     private final VersionedTree tree;
     private final RecordCells cells;
     private final ChangeStamps stamps;
-    
+
     private final Queue<Sealed> uncertified = new ArrayDeque<>();
     private OpenRecords<T> open;
     private long count;
     private long certifiedCount;
-    
-/** Oldest first. The last is the open block's. */
-private volatile List<OldRecords> undoLogs = List.of();
+
+    /** Oldest first. The last is the open block's. */
+    private volatile List<OldRecords> undoLogs = List.of();
 
     /** Readers' copies of long certified records, which would otherwise be decoded again for each action. */
     private final Map<Long, T> decodedLongRecords = new ConcurrentHashMap<>();
@@ -75,16 +74,16 @@ private volatile List<OldRecords> undoLogs = List.of();
         });
         this.count = cells.size();
         this.certifiedCount = count;
-stamps.advance();
-}
+        stamps.advance();
+    }
 
-private OpenRecords<T> openBlock(int expectedChanges) {
-var next = new OpenRecords<>(decode, cells, stamps, Math.min(expectedChanges, MAX_EXPECTED_CHANGES));
-var logs = new ArrayList<>(undoLogs);
-logs.add(next.undoLog());
-undoLogs = logs;
-return next;
-}
+    private OpenRecords<T> openBlock(int expectedChanges) {
+        var next = new OpenRecords<>(decode, cells, stamps, Math.min(expectedChanges, MAX_EXPECTED_CHANGES));
+        var logs = new ArrayList<>(undoLogs);
+        logs.add(next.undoLog());
+        undoLogs = logs;
+        return next;
+    }
 
     private static ForkJoinTask<Hash> begin(Run records, Function<Leaves, Hash> intoTree) {
         ForkJoinTask<Hash> root = ForkJoinTask.adapt(() -> intoTree.apply(Leaves.hashing(records)));
@@ -129,19 +128,19 @@ return next;
     void beginWave(long[] numbers, int howMany) {
         open.endWave();
         open.prefetch(numbers, howMany);
-}
+    }
 
     /** Closes the open block. Many changes are hashed on other threads, until the result is asked for. */
     Supplier<StateSummary.Extent> seal() {
         Run changes = open.changes(table, count);
         ForkJoinTask<Hash> root = begin(changes, tree::apply);
         uncertified.add(new Sealed(changes, count));
-stamps.advance();
-open = openBlock(open.size() + open.size() / 8);
-return () -> new StateSummary.Extent(count, root.join());
-}
+        stamps.advance();
+        open = openBlock(open.size() + open.size() / 8);
+        return () -> new StateSummary.Extent(count, root.join());
+    }
 
-/** What has stayed of a record from so many blocks after the state was loaded until now. */
+    /** What has stayed of a record from so many blocks after the state was loaded until now. */
     ChangeStamps.Unchanged unchangedSince(long blocks, long number) {
         return number < certifiedCount
                 ? stamps.since(Math.min(blocks, Integer.MAX_VALUE - 1), number)
@@ -150,7 +149,7 @@ return () -> new StateSummary.Extent(count, root.join());
 
     /** These records as of the newest sealed block. */
     Run sealed(long[] ascending) {
-cells.prefetch(ascending, ascending.length);
+        cells.prefetch(ascending, ascending.length);
         int bytes = 0;
         for (long number : ascending) {
             bytes += cells.length(number);
@@ -171,9 +170,9 @@ cells.prefetch(ascending, ascending.length);
                     table, LongStream.range(block.count, certifiedCount).toArray()));
         }
         certifiedCount = block.count;
-var logs = new ArrayList<>(undoLogs);
-logs.removeFirst();
-undoLogs = logs;
+        var logs = new ArrayList<>(undoLogs);
+        logs.removeFirst();
+        undoLogs = logs;
         decodedLongRecords.clear();
         tree.certifyOldest();
     }
@@ -191,27 +190,27 @@ undoLogs = logs;
             return Optional.empty();
         }
         // The cell is read first: if the writer was at it meanwhile, a log has the record.
-Optional<byte[]> newest = readRacily(number);
-VarHandle.loadLoadFence();
-for (OldRecords log : undoLogs) {
-Optional<byte[]> old = log.find(number);
-if (old.isPresent()) {
-return old;
-}
-}
-return Optional.of(newest.orElseThrow());
-}
+        Optional<byte[]> newest = readRacily(number);
+        VarHandle.loadLoadFence();
+        for (OldRecords log : undoLogs) {
+            Optional<byte[]> old = log.find(number);
+            if (old.isPresent()) {
+                return old;
+            }
+        }
+        return Optional.of(newest.orElseThrow());
+    }
 
-/** A cell that is being overwritten may hold anything, and lead to a tail that does not exist. */
-private Optional<byte[]> readRacily(long number) {
-try {
-return Optional.of(cells.get(number));
-} catch (IndexOutOfBoundsException torn) {
-return Optional.empty();
-}
-}
+    /** A cell that is being overwritten may hold anything, and lead to a tail that does not exist. */
+    private Optional<byte[]> readRacily(long number) {
+        try {
+            return Optional.of(cells.get(number));
+        } catch (IndexOutOfBoundsException torn) {
+            return Optional.empty();
+        }
+    }
 
-/** For a reader, who must not change it. */
+    /** For a reader, who must not change it. */
     Optional<T> certified(long number) {
         return certifiedBytes(number)
                 .map(bytes -> bytes.length < LONG_RECORD_BYTES

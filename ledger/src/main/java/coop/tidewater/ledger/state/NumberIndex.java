@@ -19,8 +19,8 @@ final class NumberIndex {
 
     private int size;
 
-@SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
-private long prefetched;
+    @SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
+    private long prefetched;
 
     NumberIndex(int expected) {
         this.slots = new long[4 * Integer.highestOneBit(expected | 1)];
@@ -37,15 +37,15 @@ private long prefetched;
     }
 
     void prefetch(long[] numbers, int count) {
-long[] table = slots;
-long sum = 0;
-for (int i = 0; i < count; i++) {
-sum += table[homeOf(numbers[i], table)];
-}
-prefetched = sum;
-}
+        long[] table = slots;
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += table[homeOf(numbers[i], table)];
+        }
+        prefetched = sum;
+    }
 
-/** The number must be new. Whoever finds it also sees what this thread wrote before. */
+    /** The number must be new. Whoever finds it also sees what this thread wrote before. */
     void add(long number, int place) {
         if (2 * ++size > slots.length) {
             var grown = new long[2 * slots.length];
@@ -70,6 +70,7 @@ prefetched = sum;
     /** With one multiplication alone, some multipliers would put consecutive numbers in long clusters. */
     private static int homeOf(long number, long[] table) {
         long scattered = number * SCATTER;
-        return (int) (((scattered ^ scattered >>> Integer.SIZE) * SCATTER) >>> Long.numberOfLeadingZeros(table.length - 1L));
+        return (int)
+                (((scattered ^ scattered >>> Integer.SIZE) * SCATTER) >>> Long.numberOfLeadingZeros(table.length - 1L));
     }
 }

@@ -30,10 +30,10 @@ final class OldRecords {
     }
 
     void prefetch(long[] numbers, int count) {
-places.prefetch(numbers, count);
-}
+        places.prefetch(numbers, count);
+    }
 
-/** Copies a record out of its cell, if it has one, and gives its place. Whoever sees the cell overwritten after this also finds the copy. */
+    /** Copies a record out of its cell, if it has one, and gives its place. Whoever sees the cell overwritten after this also finds the copy. */
     int add(long number, RecordCells cells) {
         if (number < cells.size()) {
             cells.appendTo(records, number);
@@ -59,6 +59,8 @@ places.prefetch(numbers, count);
 
     Optional<byte[]> find(long number) {
         int place = places.placeOf(number);
-        return place == NumberIndex.ABSENT ? Optional.empty() : Optional.of(at(place)).map(in -> in.raw(in.remaining()));
+        return place == NumberIndex.ABSENT
+                ? Optional.empty()
+                : Optional.of(at(place)).map(in -> in.raw(in.remaining()));
     }
 }

@@ -87,7 +87,9 @@ final class OpenRecords<T extends StateRecord> {
 
     private Decoder newestBytesOf(int place) {
         long extent = extents[place];
-        return extent == 0 ? old.at(place) : new Decoder(encoded.buffer(), (int) (extent >>> Integer.SIZE), (int) extent);
+        return extent == 0
+                ? old.at(place)
+                : new Decoder(encoded.buffer(), (int) (extent >>> Integer.SIZE), (int) extent);
     }
 
     void set(long number, T record) {

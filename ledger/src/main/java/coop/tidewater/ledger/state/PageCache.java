@@ -10,9 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Pages that were read from the disk or written to it, one version of each. The first to come is the first to go. Any thread may use it, and reading takes no lock. */
 final class PageCache {
-    /** The trees of two million members, or seconds' worth of what the ration lets actions touch. */
-    private static final int MAX_BYTES = 128 << 20;
-
     private static final int OVERHEAD_BYTES = 128;
 
     private record Entry(Hash hash, byte[] bytes) {
@@ -23,8 +20,13 @@ final class PageCache {
 
     private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
     private final Queue<Long> oldestFirst = new ArrayDeque<>();
+    private final int maxBytes;
     private long sizeBytes;
     private volatile boolean hasDroppedAny;
+
+    PageCache(int maxBytes) {
+        this.maxBytes = maxBytes;
+    }
 
     Optional<byte[]> get(long key, Hash hash) {
         Entry entry = entries.get(scattered(key));
@@ -39,9 +41,10 @@ final class PageCache {
             oldestFirst.add(name);
         }
         sizeBytes += entry.sizeBytes() - (older == null ? 0 : older.sizeBytes());
-        while (sizeBytes > MAX_BYTES) {
+        while (sizeBytes > maxBytes) {
             hasDroppedAny = true;
-            sizeBytes -= Objects.requireNonNull(entries.remove(oldestFirst.remove())).sizeBytes();
+            sizeBytes -=
+                    Objects.requireNonNull(entries.remove(oldestFirst.remove())).sizeBytes();
         }
     }
 

@@ -1,90 +1,49 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
-import coop.tidewater.ledger.rules.Charge;
-import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.PageSource;
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.Touches;
-import coop.tidewater.ledger.store.Batch;
-import coop.tidewater.ledger.store.CellLog;
-import coop.tidewater.ledger.store.Run;
-import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.ledger.store.WriteBehind;
-import coop.tidewater.ledger.tree.OffHeap;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Standing;
-import coop.tidewater.protocol.action.Subject;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
-import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
-import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Erasures;
-import coop.tidewater.protocol.state.Governance;
-import coop.tidewater.protocol.state.NumberPage;
-import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
-import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.state.Version1Run;
-import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.tree.TreeProof;
 import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Answers queries, each with its proof under a state's newest certified block. Any thread may use it. */
 final class Prover {
-private final State state;
-private final HotArray<Account> accounts;
-private final HotArray<Space> spaces;
-private final HotArray<Version1Run> runs;
-private final ErasureArray erasures;
-private final PostReader postReader;
-private final NewestPosts newestPosts = new NewestPosts();
+    private final State state;
+    private final HotArray<Account> accounts;
+    private final HotArray<Space> spaces;
+    private final HotArray<Version1Run> runs;
+    private final ErasureArray erasures;
+    private final PostReader postReader;
+    private final NewestPosts newestPosts = new NewestPosts();
 
-Prover(State state, ErasureArray erasures, PostReader postReader) {
-this.state = state;
-this.accounts = state.arrayOf(StateTable.ACCOUNTS);
-this.spaces = state.arrayOf(StateTable.SPACES);
-this.runs = state.arrayOf(StateTable.RUNS);
-this.erasures = erasures;
-this.postReader = postReader;
-}
+    Prover(State state, ErasureArray erasures, PostReader postReader) {
+        this.state = state;
+        this.accounts = state.arrayOf(StateTable.ACCOUNTS);
+        this.spaces = state.arrayOf(StateTable.SPACES);
+        this.runs = state.arrayOf(StateTable.RUNS);
+        this.erasures = erasures;
+        this.postReader = postReader;
+    }
 
-Answer read(Query<?> query, ArchiveSource archives) {
+    Answer read(Query<?> query, ArchiveSource archives) {
         while (true) {
             Begun begun = begin(query);
             if (begun.posts.isEmpty()) {
@@ -113,7 +72,8 @@ Answer read(Query<?> query, ArchiveSource archives) {
             }
             // The page may have grown, lost a body or been dropped meanwhile. If nothing has happened, the disk is
             // wrong.
-            if (state.certifiedPosts().lookUp(unread.page.page()).holding() == unread.page.holding() && state.anchor().equals(begun.anchor)) {
+            if (state.certifiedPosts().lookUp(unread.page.page()).holding() == unread.page.holding()
+                    && state.anchor().equals(begun.anchor)) {
                 throw StoreException.damaged("post " + unread.post + " is not as certified");
             }
         }
@@ -129,10 +89,12 @@ Answer read(Query<?> query, ArchiveSource archives) {
             case Query.OfCard(long account) -> state.reading(() -> begun(proveCard(account)));
             case Query.OfAccess(long account) -> state.reading(() -> beginAccess(account));
             case Query.OfSpace(long space) -> state.reading(() -> begun(spaces.prove(space)));
-            case Query.OfGovernance() -> state.reading(() -> begun(state.arrayOf(StateTable.GOVERNANCE).prove(0)));
+            case Query.OfGovernance() ->
+                state.reading(() -> begun(state.arrayOf(StateTable.GOVERNANCE).prove(0)));
             case Query.OfErasures(long number) ->
                 state.certifiedPosts().withErasures(() -> number, group -> begun(erasures.prove(number, group)));
-            case Query.OfCoop(long coop) -> state.reading(() -> begun(state.arrayOf(StateTable.COOPS).prove(coop)));
+            case Query.OfCoop(long coop) ->
+                state.reading(() -> begun(state.arrayOf(StateTable.COOPS).prove(coop)));
             case Query.OfNumber(long account, long number) -> state.reading(() -> begun(proveNumber(account, number)));
             case Query.OfRun run ->
                 state.reading(() -> Optional.of(run)
@@ -144,7 +106,8 @@ Answer read(Query<?> query, ArchiveSource archives) {
             case Query.OfPostRecord(long post) -> beginPost(List::of, () -> post);
             case Query.OfPage(long page) ->
                 beginPost(
-                        List::of, () -> page < state.certifiedPostCount() / Post.PER_PAGE ? page * Post.PER_PAGE : Post.NONE);
+                        List::of,
+                        () -> page < state.certifiedPostCount() / Post.PER_PAGE ? page * Post.PER_PAGE : Post.NONE);
             case Query.OfNewestPost(long space) -> beginPost(() -> spaces.prove(space), () -> newestPostOf(space));
         };
     }
@@ -152,19 +115,25 @@ Answer read(Query<?> query, ArchiveSource archives) {
     private Begun beginTree(Query.InTree<?> query) {
         Owner owner = query.owner();
         StateTable<?> table = owner.kind().table();
-        return state.certifiedTrees().withPages(() -> begun(state.arrayOf(table).prove(owner.number())), (begun, source) -> {
-            if (begun.proof.leaves().isEmpty()) {
-                return begun;
-            }
-            StateRecord record = Decoder.whole(begun.proof.leaves().getFirst().record(), table.decoder());
-            byte[] body = TreeProof.of(record.tree(), ref -> source.get(owner, ref), tree -> query.read(record, tree));
-            return new Begun(
-                    begun.anchor, new StateProof(begun.proof.summary(), begun.proof.leaves(), body), Optional.empty());
-        });
+        return state.certifiedTrees()
+                .withPages(() -> begun(state.arrayOf(table).prove(owner.number())), (begun, source) -> {
+                    if (begun.proof.leaves().isEmpty()) {
+                        return begun;
+                    }
+                    StateRecord record =
+                            Decoder.whole(begun.proof.leaves().getFirst().record(), table.decoder());
+                    byte[] body = TreeProof.of(
+                            record.tree(), ref -> source.get(owner, ref), tree -> query.read(record, tree));
+                    return new Begun(
+                            begun.anchor,
+                            new StateProof(begun.proof.summary(), begun.proof.leaves(), body),
+                            Optional.empty());
+                });
     }
 
     private Begun begun(List<StateProof.Leaf> leaves) {
-        return new Begun(state.anchor(), new StateProof(state.certifiedSummary(), leaves, new byte[0]), Optional.empty());
+        return new Begun(
+                state.anchor(), new StateProof(state.certifiedSummary(), leaves, new byte[0]), Optional.empty());
     }
 
     /** Both are asked under the lock. */
@@ -176,7 +145,9 @@ Answer read(Query<?> query, ArchiveSource archives) {
                 return without;
             }
             var unread = new Unread(
-                    post, state.certifiedPosts().lookUp(PostPage.numberOf(post), group), erasures.prove(Erasures.numberFor(post), group));
+                    post,
+                    state.certifiedPosts().lookUp(PostPage.numberOf(post), group),
+                    erasures.prove(Erasures.numberFor(post), group));
             return new Begun(without.anchor, without.proof, Optional.of(unread));
         });
     }
@@ -200,7 +171,8 @@ Answer read(Query<?> query, ArchiveSource archives) {
     private Begun beginAccess(long account) {
         byte[] access =
                 accounts.certified(account).map(AccountCard::saltedAccessOf).orElse(new byte[0]);
-        return new Begun(state.anchor(), new StateProof(state.certifiedSummary(), proveCard(account), access), Optional.empty());
+        return new Begun(
+                state.anchor(), new StateProof(state.certifiedSummary(), proveCard(account), access), Optional.empty());
     }
 
     private List<StateProof.Leaf> proveCard(long account) {
@@ -215,5 +187,4 @@ Answer read(Query<?> query, ArchiveSource archives) {
                 .map(bytes -> Decoder.whole(bytes, Space::decode).newestPost())
                 .orElse(Post.NONE);
     }
-
-    }
+}

@@ -90,10 +90,10 @@ public final class RecordCells {
     }
 
     void prefetch(long[] numbers, int count) {
-cells.prefetch(numbers, count);
-}
+        cells.prefetch(numbers, count);
+    }
 
-void set(Run records) {
+    void set(Run records) {
         for (int i = 0; i < records.size(); i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }

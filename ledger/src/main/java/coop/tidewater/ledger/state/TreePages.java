@@ -1,9 +1,9 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
@@ -28,7 +28,10 @@ import java.util.function.Consumer;
  */
 public final class TreePages implements Records.Pages {
     private static final int OWNER_BITS = 34;
-private static final int BYTES_LOADED_AT_ONCE = 1 << 18;
+    private static final int BYTES_LOADED_AT_ONCE = 1 << 18;
+
+    /** The trees of two million members, or seconds' worth of what the ration lets actions touch. */
+    private static final int CACHE_BYTES = 128 << 20;
 
     /** A reader that is slower than so many blocks may have to begin again. */
     private static final int LINGERING_BLOCKS = 8;
@@ -47,7 +50,7 @@ private static final int BYTES_LOADED_AT_ONCE = 1 << 18;
     }
 
     private final WriteBehind disk;
-    private final PageCache cache = new PageCache();
+    private final PageCache cache;
     private final Map<Name, Write> pinned = new ConcurrentHashMap<>();
     private final Queue<List<Write>> uncertified = new ArrayDeque<>();
     private final Queue<List<Write>> superseded = new ArrayDeque<>();
@@ -56,27 +59,32 @@ private static final int BYTES_LOADED_AT_ONCE = 1 << 18;
     private long unsavedBytes;
 
     /** It reads as many pages as the cache holds. In order of key, that takes a tenth of what it would one by one. */
-public TreePages(Store store, WriteBehind disk) {
-this.disk = disk;
-try (Store.View view = store.view()) {
-for (long from = 0; !cache.hasDroppedAny(); ) {
-Run some = view.range(Table.TREE_PAGES, from, Long.MAX_VALUE, BYTES_LOADED_AT_ONCE);
-if (some.size() == 0) {
-break;
-}
-for (int i = 0; i < some.size(); i++) {
-byte[] page = some.value(i);
-cache.put(some.key(i), TreePage.hashOf(page), page);
-}
-from = some.key(some.size() - 1) + 1;
-}
-}
-}
+    public TreePages(Store store, WriteBehind disk) {
+        this(store, disk, CACHE_BYTES);
+    }
 
-/** If so, there is nothing to fetch ahead. */
-public boolean areAllInMemory() {
-return !cache.hasDroppedAny();
-}
+    TreePages(Store store, WriteBehind disk, int cacheBytes) {
+        this.cache = new PageCache(cacheBytes);
+        this.disk = disk;
+        try (Store.View view = store.view()) {
+            for (long from = 0; !cache.hasDroppedAny(); ) {
+                Run some = view.range(Table.TREE_PAGES, from, Long.MAX_VALUE, BYTES_LOADED_AT_ONCE);
+                if (some.size() == 0) {
+                    break;
+                }
+                for (int i = 0; i < some.size(); i++) {
+                    byte[] page = some.value(i);
+                    cache.put(some.key(i), TreePage.hashOf(page), page);
+                }
+                from = some.key(some.size() - 1) + 1;
+            }
+        }
+    }
+
+    /** If so, there is nothing to fetch ahead. */
+    public boolean areAllInMemory() {
+        return !cache.hasDroppedAny();
+    }
 
     @SuppressWarnings("EnumOrdinal") // New kinds go at the end.
     public static long keyOf(Owner owner, int page) {

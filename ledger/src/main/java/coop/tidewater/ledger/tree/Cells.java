@@ -10,7 +10,7 @@ import java.util.Optional;
  */
 public final class Cells {
     private static final int CACHE_LINE_BYTES = 64;
-private static final int HEAP_CHUNK_BITS = 11;
+    private static final int HEAP_CHUNK_BITS = 11;
 
     /** So cells of whole cache lines fill whole huge pages. */
     private static final int OFF_HEAP_CHUNK_BITS = 15;
@@ -72,23 +72,23 @@ private static final int HEAP_CHUNK_BITS = 11;
     }
 
     /** Pulls the first so many of these into the processor's cache. In a loop that does nothing else, many misses are under way at once. */
-public void prefetch(long[] cells, int count) {
-ByteBuffer[] all = chunks;
-int sum = 0;
-for (int i = 0; i < count; i++) {
-ByteBuffer chunk = all[(int) (cells[i] >>> chunkBits)];
-int place = placeOf(cells[i]);
-sum += chunk.get(place);
-if (widthBytes > CACHE_LINE_BYTES) {
-sum += chunk.get(place + CACHE_LINE_BYTES) + chunk.get(place + widthBytes - 1);
-}
-}
-if (sum == Integer.MIN_VALUE) {
-Thread.onSpinWait(); // So that the compiler cannot drop the reads.
-}
-}
+    public void prefetch(long[] cells, int count) {
+        ByteBuffer[] all = chunks;
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            ByteBuffer chunk = all[(int) (cells[i] >>> chunkBits)];
+            int place = placeOf(cells[i]);
+            sum += chunk.get(place);
+            if (widthBytes > CACHE_LINE_BYTES) {
+                sum += chunk.get(place + CACHE_LINE_BYTES) + chunk.get(place + widthBytes - 1);
+            }
+        }
+        if (sum == Integer.MIN_VALUE) {
+            Thread.onSpinWait(); // So that the compiler cannot drop the reads.
+        }
+    }
 
-public int getInt(long cell, int offset) {
+    public int getInt(long cell, int offset) {
         return chunkOf(cell).getInt(placeOf(cell) + offset);
     }
 

@@ -1,10 +1,8 @@
 package coop.tidewater.ledger.tree;
 
-import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.state.StateTable;
-import java.util.Optional;
 
 /** New leaves for a tree. They are hashed only as the tree takes them, on whichever thread takes their branch. */
 public final class Leaves {
@@ -23,9 +21,12 @@ public final class Leaves {
     /** The leaves that stand for a run's records. */
     public static Leaves hashing(Run records) {
         if (records.table() == Table.ACCOUNTS) {
-return new Leaves(records, (hasher, i, output, at) -> hasher.account(records.values(), records.start(i), records.length(i), output, at));
-}
-return new Leaves(
+            return new Leaves(
+                    records,
+                    (hasher, i, output, at) ->
+                            hasher.account(records.values(), records.start(i), records.length(i), output, at));
+        }
+        return new Leaves(
                 records,
                 (hasher, i, output, at) ->
                         hasher.leaf(records.values(), records.start(i), records.length(i), output, at));

@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.action;
 
-import java.util.Optional;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -173,19 +173,19 @@ public final class Action implements Transaction {
     }
 
     /** Pulls these into the processor's cache, all at once. They were mostly read on another thread, some rounds ago. */
-public static void prefetch(List<Action> actions) {
-long sum = 0;
-for (int index = 0; index < actions.size(); index++) {
-Action action = actions.get(index);
-byte[] bare = action.bareBytes;
-sum += action.id.fourth() + bare[Signature.BYTES] + bare[bare.length - 1];
-}
-if (sum == Long.MIN_VALUE) {
-Thread.onSpinWait(); // So that the compiler cannot drop the reads.
-}
-}
+    public static void prefetch(List<Action> actions) {
+        long sum = 0;
+        for (int index = 0; index < actions.size(); index++) {
+            Action action = actions.get(index);
+            byte[] bare = action.bareBytes;
+            sum += action.id.fourth() + bare[Signature.BYTES] + bare[bare.length - 1];
+        }
+        if (sum == Long.MIN_VALUE) {
+            Thread.onSpinWait(); // So that the compiler cannot drop the reads.
+        }
+    }
 
-private SignedMessage signedMessage(Hash network) {
+    private SignedMessage signedMessage(Hash network) {
         int signedBytes = bareBytes.length - Signature.BYTES;
         var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
         return new SignedMessage(key, message(network, bareBytes, signedBytes), signature);
@@ -230,11 +230,11 @@ private SignedMessage signedMessage(Hash network) {
     }
 
     @Override
-public Optional<Operation.Credit> credit() {
-return operation.credit(signer);
-}
+    public Optional<Operation.Credit> credit() {
+        return operation.credit(signer);
+    }
 
-public Operation operation() {
+    public Operation operation() {
         return operation;
     }
 

@@ -1,11 +1,11 @@
 package coop.tidewater.protocol.action;
 
-import java.util.Optional;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Optional;
 
 /**
  * One row of a pay run, which takes a position after its {@linkplain Operation.PayBatch batch}. Its id does not depend on
@@ -63,12 +63,12 @@ public record Payment(long payer, String run, int row, long recipient, long amou
     }
 
     @Override
-public Optional<Operation.Credit> credit() {
-return Optional.of(new Operation.Credit(payer, recipient, amount, reference.isEmpty() ? run : reference));
-}
+    public Optional<Operation.Credit> credit() {
+        return Optional.of(new Operation.Credit(payer, recipient, amount, reference.isEmpty() ? run : reference));
+    }
 
-@Override
-public byte[] bytes() {
+    @Override
+    public byte[] bytes() {
         var out = new Encoder(run.length() + reference.length() + 32)
                 .octet(KIND)
                 .varint(payer)

@@ -29,8 +29,8 @@ public sealed interface Transaction permits Action, Payment, Ruling {
 
     /** What it pays into an account, if it succeeds. A batch leaves that to its payments. */
     default Optional<Operation.Credit> credit() {
-return Optional.empty();
-}
+        return Optional.empty();
+    }
 
     /** The same once its outcome is known, which names the account that an opening balance is for. */
     default Optional<Operation.Credit> credit(Outcome outcome) {

@@ -150,20 +150,20 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
 
     public void encode(Encoder out) {
         encodeEnd(out.list(evidence, Evidence::encode).list(entries, Entry::encode));
-}
+    }
 
-/** The same as {@link #bytes()}, for whoever has encoded the entries already, end to end. */
-public byte[] bytes(Encoder ofEntries) {
-Encoder front = new Encoder().list(evidence, Evidence::encode).varint(entries.size());
-var end = new Encoder();
-encodeEnd(end);
-var out = new Encoder(front.size() + ofEntries.size() + end.size());
-List.of(front, ofEntries, end).forEach(part -> out.raw(part.buffer(), 0, part.size()));
-return out.buffer();
-}
+    /** The same as {@link #bytes()}, for whoever has encoded the entries already, end to end. */
+    public byte[] bytes(Encoder ofEntries) {
+        Encoder front = new Encoder().list(evidence, Evidence::encode).varint(entries.size());
+        var end = new Encoder();
+        encodeEnd(end);
+        var out = new Encoder(front.size() + ofEntries.size() + end.size());
+        List.of(front, ofEntries, end).forEach(part -> out.raw(part.buffer(), 0, part.size()));
+        return out.buffer();
+    }
 
-private void encodeEnd(Encoder out) {
-out.flag(ruling.isPresent());
+    private void encodeEnd(Encoder out) {
+        out.flag(ruling.isPresent());
         ruling.ifPresent(made -> out.raw(made.bytes()));
         if (!holds.isEmpty()) {
             out.list(holds, Hold::encode);

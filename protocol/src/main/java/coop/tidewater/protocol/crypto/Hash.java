@@ -1,12 +1,12 @@
 package coop.tidewater.protocol.crypto;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -17,7 +17,7 @@ public record Hash(long first, long second, long third, long fourth) implements 
     public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::newDigest);
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::newDigest);
 
     public static Hash of(byte[] message) {
         return of(message, 0, message.length);
@@ -44,13 +44,17 @@ private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial
     /** The hash that these 32 bytes are, not the hash of them. */
     public static Hash fromBytes(byte[] bytes) {
         MalformedException.require(bytes.length == BYTES, "a hash is 32 bytes");
-return at(bytes, 0);
-}
+        return at(bytes, 0);
+    }
 
-/** The same for 32 bytes in a longer array. */
-public static Hash at(byte[] bytes, int start) {
-return new Hash((long) WORD.get(bytes, start), (long) WORD.get(bytes, start + Long.BYTES), (long) WORD.get(bytes, start + 2 * Long.BYTES), (long) WORD.get(bytes, start + 3 * Long.BYTES));
-}
+    /** The same for 32 bytes in a longer array. */
+    public static Hash at(byte[] bytes, int start) {
+        return new Hash(
+                (long) WORD.get(bytes, start),
+                (long) WORD.get(bytes, start + Long.BYTES),
+                (long) WORD.get(bytes, start + 2 * Long.BYTES),
+                (long) WORD.get(bytes, start + 3 * Long.BYTES));
+    }
 
     public static Hash fromHex(String hex) {
         MalformedException.require(hex.matches("\\p{XDigit}{64}"), "a hash is 64 hexadecimal digits");

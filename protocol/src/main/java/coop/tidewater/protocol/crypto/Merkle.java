@@ -1,7 +1,6 @@
 package coop.tidewater.protocol.crypto;
 
 import coop.tidewater.protocol.wire.Encoder;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
@@ -34,9 +33,9 @@ public final class Merkle {
     public static Hash nodeHash(Hash left, Hash right) {
         Encoder node = new Encoder(1 + 2 * Hash.BYTES).octet(NODE_PREFIX);
         left.encode(node);
-right.encode(node);
-return Hash.of(node);
-}
+        right.encode(node);
+        return Hash.of(node);
+    }
 
     /** Whether the path, leaf's sibling first, shows this leaf at this index of a tree of this size and root. */
     public static boolean verifies(Hash leafHash, long index, long size, List<Hash> path, Hash root) {

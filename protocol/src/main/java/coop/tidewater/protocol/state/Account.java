@@ -1,9 +1,8 @@
 package coop.tidewater.protocol.state;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
-import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.quota.Usage;
 import coop.tidewater.protocol.statement.LineChain;
@@ -302,9 +301,9 @@ public record Account(
     }
 
     /** @param secret from {@link Salt#secretOfLine} */
-public Account withLine(LineChain newLines, Hash secret) {
-Salt stirred = salt.stirredWith(secret);
-return new Account(key, coop, stirred, steward, frozen, balance, used, roles, usage, newLines, extras);
+    public Account withLine(LineChain newLines, Hash secret) {
+        Salt stirred = salt.stirredWith(secret);
+        return new Account(key, coop, stirred, steward, frozen, balance, used, roles, usage, newLines, extras);
     }
 
     public Account dismissed() {

@@ -92,22 +92,22 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
     /** What stands for an encoded account in its table's tree: its card, and the hash of the rest. One of version 1 stands for itself. */
     public static byte[] leafOf(byte[] bytes, int start, int length) {
         int cardBytes = bytesIn(bytes, start, length);
-if (cardBytes == 0) {
-return Arrays.copyOfRange(bytes, start, start + length);
+        if (cardBytes == 0) {
+            return Arrays.copyOfRange(bytes, start, start + length);
         }
-        
+
         var leaf = new Encoder(cardBytes + Hash.BYTES).raw(bytes, start, cardBytes);
         Hash.of(bytes, start + cardBytes, length - cardBytes).encode(leaf);
         return leaf.buffer();
     }
 
     /** The length of an encoded account's card; 0 if it has none. */
-public static int bytesIn(byte[] bytes, int start, int length) {
-var in = new Decoder(bytes, start, length);
-return skipsCard(in) ? in.position() - start : 0;
-}
+    public static int bytesIn(byte[] bytes, int start, int length) {
+        var in = new Decoder(bytes, start, length);
+        return skipsCard(in) ? in.position() - start : 0;
+    }
 
-private static boolean skipsCard(Decoder in) {
+    private static boolean skipsCard(Decoder in) {
         try {
             in.skip(PublicKey.BYTES);
             in.varint();

@@ -16,16 +16,16 @@ public final class Ranges {
     private final long[] edges;
 
     /** What its edges take when they are encoded. A busy account asks for that with each action. */
-private final int stepBytes;
+    private final int stepBytes;
 
-private Ranges(long[] edges) {
-this(edges, stepBytesOf(edges, 0, edges.length));
-}
+    private Ranges(long[] edges) {
+        this(edges, stepBytesOf(edges, 0, edges.length));
+    }
 
-private Ranges(long[] edges, int stepBytes) {
-this.edges = edges;
-this.stepBytes = stepBytes;
-}
+    private Ranges(long[] edges, int stepBytes) {
+        this.edges = edges;
+        this.stepBytes = stepBytes;
+    }
 
     /** @param ascending with no number twice */
     public static Ranges of(LongStream ascending) {
@@ -82,36 +82,37 @@ this.stepBytes = stepBytes;
     /** The number must not be in the set yet. */
     public Ranges with(long number) {
         int at = edgesUpTo(number);
-int from = at > 0 && edges[at - 1] == number ? at - 1 : at;
-int until = at < edges.length && edges[at] == number + 1 ? at + 1 : at;
-// An edge that touches the number goes, and on a side that has none, one comes.
-var changed = new long[edges.length + 2 - 2 * (until - from)];
-System.arraycopy(edges, 0, changed, 0, from);
-int next = from;
-if (from == at) {
-changed[next++] = number;
-}
-if (until == at) {
-changed[next++] = number + 1;
-}
-System.arraycopy(edges, until, changed, next, edges.length - until);
-return new Ranges(changed, stepBytes - stepBytesOf(edges, from, until + 1) + stepBytesOf(changed, from, next + 1));
-}
+        int from = at > 0 && edges[at - 1] == number ? at - 1 : at;
+        int until = at < edges.length && edges[at] == number + 1 ? at + 1 : at;
+        // An edge that touches the number goes, and on a side that has none, one comes.
+        var changed = new long[edges.length + 2 - 2 * (until - from)];
+        System.arraycopy(edges, 0, changed, 0, from);
+        int next = from;
+        if (from == at) {
+            changed[next++] = number;
+        }
+        if (until == at) {
+            changed[next++] = number + 1;
+        }
+        System.arraycopy(edges, until, changed, next, edges.length - until);
+        return new Ranges(
+                changed, stepBytes - stepBytesOf(edges, from, until + 1) + stepBytesOf(changed, from, next + 1));
+    }
 
-private static int stepBytesOf(long[] edges, int from, int until) {
-int bytes = 0;
-for (int i = from; i < Math.min(until, edges.length); i++) {
-bytes += Encoder.varintBytes(edges[i] - (i == 0 ? 0 : edges[i - 1]));
-}
-return bytes;
-}
+    private static int stepBytesOf(long[] edges, int from, int until) {
+        int bytes = 0;
+        for (int i = from; i < Math.min(until, edges.length); i++) {
+            bytes += Encoder.varintBytes(edges[i] - (i == 0 ? 0 : edges[i - 1]));
+        }
+        return bytes;
+    }
 
-/** With a base of 0. */
-int encodedBytes() {
-return Encoder.varintBytes(count()) + stepBytes;
-}
+    /** With a base of 0. */
+    int encodedBytes() {
+        return Encoder.varintBytes(count()) + stepBytes;
+    }
 
-/** All of {@code higher} must lie above all of these. */
+    /** All of {@code higher} must lie above all of these. */
     Ranges followedBy(Ranges higher) {
         return join(higher.edges);
     }
@@ -133,7 +134,8 @@ return Encoder.varintBytes(count()) + stepBytes;
         long[] joined = Arrays.copyOf(edges, edges.length + higher.length - 2 * shared);
         System.arraycopy(higher, shared, joined, edges.length - shared, higher.length - shared);
         int kept = edges.length - shared;
-return new Ranges(joined, stepBytes - stepBytesOf(edges, kept, edges.length) + stepBytesOf(joined, kept, joined.length));
+        return new Ranges(
+                joined, stepBytes - stepBytesOf(edges, kept, edges.length) + stepBytesOf(joined, kept, joined.length));
     }
 
     private int edgesUpTo(long number) {

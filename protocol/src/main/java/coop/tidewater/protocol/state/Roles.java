@@ -90,8 +90,8 @@ public final class Roles {
         System.arraycopy(others, index, changed, index + 1, others.length - index);
         changed[index] = space << ROLE_BITS | role.code();
         Map<Long, Long> changedHosts = hostsWithout(space);
-if (!role.isInSpace()) {
-changedHosts = new HashMap<>(changedHosts);
+        if (!role.isInSpace()) {
+            changedHosts = new HashMap<>(changedHosts);
             changedHosts.put(space, giver);
         }
         return new Roles(changed, changedHosts, hasMore);
@@ -109,9 +109,9 @@ changedHosts = new HashMap<>(changedHosts);
 
     private Map<Long, Long> hostsWithout(long space) {
         if (!hosts.containsKey(space)) {
-return hosts;
-}
-var others = new HashMap<>(hosts);
+            return hosts;
+        }
+        var others = new HashMap<>(hosts);
         others.remove(space);
         return others;
     }
@@ -149,25 +149,25 @@ var others = new HashMap<>(hosts);
     }
 
     private static Role roleOf(long entry) {
-return Role.ofCode(codeOf(entry));
-}
+        return Role.ofCode(codeOf(entry));
+    }
 
-private static boolean isInvitation(long entry) {
-return codeOf(entry) == Role.INVITED.code();
-}
+    private static boolean isInvitation(long entry) {
+        return codeOf(entry) == Role.INVITED.code();
+    }
 
-private static int codeOf(long entry) {
-return (int) entry & ((1 << ROLE_BITS) - 1);
-}
+    private static int codeOf(long entry) {
+        return (int) entry & ((1 << ROLE_BITS) - 1);
+    }
 
     public static Roles decode(Decoder in, boolean hasMore) {
         var entries = new long[in.varint(MAX_SPACES + MAX_INVITATIONS)];
         Map<Long, Long> hosts = Map.of();
-for (int i = 0; i < entries.length; i++) {
+        for (int i = 0; i < entries.length; i++) {
             entries[i] = in.varint();
             require(i == 0 || spaceOf(entries[i - 1]) < spaceOf(entries[i]), "roles are not in order of space");
             if (isInvitation(entries[i])) {
-hosts = hosts.isEmpty() ? new HashMap<>() : hosts;
+                hosts = hosts.isEmpty() ? new HashMap<>() : hosts;
                 hosts.put(spaceOf(entries[i]), in.varint());
             }
         }

@@ -59,8 +59,6 @@ final class TreeNode {
         return new TreeNode(shelf, UNNUMBERED, TreePage.EMPTY, List.of());
     }
 
-    
-
     boolean isLeafOf(int entries) {
         return page.isLeaf() && page.count() == entries;
     }
@@ -179,13 +177,13 @@ final class TreeNode {
     /** Numbers, hashes and hands over each changed page, children first. */
     PageRef write(IntSupplier freeNumbers, BiConsumer<PageRef, byte[]> put) {
         TreePage whole = page.isLeaf() ? page : page.copy();
-for (int item = 0; item < children.size(); item++) {
-TreeNode child = children.get(item);
-if (child != null && child.isChanged) {
-whole.setLink(item, child.write(freeNumbers, put));
-}
-}
-var ref = new PageRef(number == UNNUMBERED ? freeNumbers.getAsInt() : number, TreePage.hashOf(whole.bytes()));
+        for (int item = 0; item < children.size(); item++) {
+            TreeNode child = children.get(item);
+            if (child != null && child.isChanged) {
+                whole.setLink(item, child.write(freeNumbers, put));
+            }
+        }
+        var ref = new PageRef(number == UNNUMBERED ? freeNumbers.getAsInt() : number, TreePage.hashOf(whole.bytes()));
         put.accept(ref, whole.bytes());
         return ref;
     }

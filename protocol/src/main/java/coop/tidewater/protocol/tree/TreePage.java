@@ -9,8 +9,6 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -49,33 +47,33 @@ public final class TreePage {
         var in = new Decoder(bytes);
         boolean isLeaf = in.varint(MAX_LEVEL) == 0;
         var starts = new int[bytes.length / (isLeaf ? 6 : LINK_BYTES) + 2];
-int count = 0;
-int at = in.position();
-for (; at < bytes.length; count++) {
-starts = count + 1 < starts.length ? starts : Arrays.copyOf(starts, 2 * starts.length);
-starts[count] = at;
-at = endOfItem(bytes, at, isLeaf);
-}
-require(at == bytes.length, "a page ends within a value");
-require(isLeaf || count > 0, "a page above the leaves has no link");
+        int count = 0;
+        int at = in.position();
+        for (; at < bytes.length; count++) {
+            starts = count + 1 < starts.length ? starts : Arrays.copyOf(starts, 2 * starts.length);
+            starts[count] = at;
+            at = endOfItem(bytes, at, isLeaf);
+        }
+        require(at == bytes.length, "a page ends within a value");
+        require(isLeaf || count > 0, "a page above the leaves has no link");
         starts[count] = bytes.length;
         return new TreePage(bytes, Arrays.copyOf(starts, count + 1));
     }
 
     private static int endOfItem(byte[] bytes, int start, boolean isLeaf) {
-int lengthAt = start + 1 + bytes[start];
-require(lengthAt > start && lengthAt < bytes.length, "a key is too long");
-int valueBytes = bytes[lengthAt];
-require(isLeaf || valueBytes == LINK_BYTES, "a link is a page's number and its hash");
-return valueBytes < 0 ? endOfLongValue(bytes, lengthAt) : lengthAt + 1 + valueBytes;
-}
+        int lengthAt = start + 1 + bytes[start];
+        require(lengthAt > start && lengthAt < bytes.length, "a key is too long");
+        int valueBytes = bytes[lengthAt];
+        require(isLeaf || valueBytes == LINK_BYTES, "a link is a page's number and its hash");
+        return valueBytes < 0 ? endOfLongValue(bytes, lengthAt) : lengthAt + 1 + valueBytes;
+    }
 
-private static int endOfLongValue(byte[] bytes, int lengthAt) {
-var in = new Decoder(bytes, lengthAt, bytes.length - lengthAt);
-return in.varint(MAX_VALUE_BYTES) + in.position();
-}
+    private static int endOfLongValue(byte[] bytes, int lengthAt) {
+        var in = new Decoder(bytes, lengthAt, bytes.length - lengthAt);
+        return in.varint(MAX_VALUE_BYTES) + in.position();
+    }
 
-/** A new root, with one link that is yet to be filled in. */
+    /** A new root, with one link that is yet to be filled in. */
     TreePage parent() {
         return new TreePage(new byte[] {(byte) (bytes[0] + 1)}, EMPTY.starts).withLink(0, new byte[0]);
     }
@@ -164,15 +162,17 @@ return in.varint(MAX_VALUE_BYTES) + in.position();
     }
 
     /** A copy, to be finished with {@link #setLink}. */
-TreePage copy() {
-return new TreePage(bytes.clone(), starts);
-}
+    TreePage copy() {
+        return new TreePage(bytes.clone(), starts);
+    }
 
-void setLink(int item, PageRef link) {
-ByteBuffer.wrap(bytes, starts[item + 1] - LINK_BYTES, LINK_BYTES).putInt(link.page()).put(link.hash().bytes());
-}
+    void setLink(int item, PageRef link) {
+        ByteBuffer.wrap(bytes, starts[item + 1] - LINK_BYTES, LINK_BYTES)
+                .putInt(link.page())
+                .put(link.hash().bytes());
+    }
 
-TreePage without(int item) {
+    TreePage without(int item) {
         return part(0, item).followedBy(part(item + 1, count()));
     }
 

@@ -62,31 +62,31 @@ public final class Decoder {
     }
 
     public long varint() {
-if (position < end && input[position] >= 0) {
-return input[position++];
-}
-return longerVarint();
-}
+        if (position < end && input[position] >= 0) {
+            return input[position++];
+        }
+        return longerVarint();
+    }
 
-/** Up to eight bytes are taken at once, since a loop over them would end where the processor does not expect it. */
-private long longerVarint() {
-if (input.length - position < Long.BYTES) {
-return varintByBytes();
-}
-long word = (long) Encoder.LITTLE_ENDIAN_LONG.get(input, position);
-int bits = Long.numberOfTrailingZeros(~word & Encoder.TOP_BITS) + 1;
-if (bits > Long.SIZE || bits / Byte.SIZE > remaining() || (byte) (word >>> (bits - Byte.SIZE)) == 0) {
-return varintByBytes();
-}
-position += bits / Byte.SIZE;
-word &= -1L >>> (Long.SIZE - bits);
-word = (word & 0x007f_007f_007f_007fL) | (word & 0x7f00_7f00_7f00_7f00L) >>> 1;
-word = (word & 0x0000_3fff_0000_3fffL) | (word & 0x3fff_0000_3fff_0000L) >>> 2;
-return (word & 0x0fff_ffffL) | (word & 0x0fff_ffff_0000_0000L) >>> 4;
-}
+    /** Up to eight bytes are taken at once, since a loop over them would end where the processor does not expect it. */
+    private long longerVarint() {
+        if (input.length - position < Long.BYTES) {
+            return varintByBytes();
+        }
+        long word = (long) Encoder.LITTLE_ENDIAN_LONG.get(input, position);
+        int bits = Long.numberOfTrailingZeros(~word & Encoder.TOP_BITS) + 1;
+        if (bits > Long.SIZE || bits / Byte.SIZE > remaining() || (byte) (word >>> (bits - Byte.SIZE)) == 0) {
+            return varintByBytes();
+        }
+        position += bits / Byte.SIZE;
+        word &= -1L >>> (Long.SIZE - bits);
+        word = (word & 0x007f_007f_007f_007fL) | (word & 0x7f00_7f00_7f00_7f00L) >>> 1;
+        word = (word & 0x0000_3fff_0000_3fffL) | (word & 0x3fff_0000_3fff_0000L) >>> 2;
+        return (word & 0x0fff_ffffL) | (word & 0x0fff_ffff_0000_0000L) >>> 4;
+    }
 
-private long varintByBytes() {
-long value = 0;
+    private long varintByBytes() {
+        long value = 0;
         for (int shift = 0; shift < 63; shift += 7) {
             int octet = octet();
             value |= (long) (octet & 0x7f) << shift;
@@ -122,10 +122,10 @@ long value = 0;
 
     public String text(int maxBytes) {
         byte[] bytes = bytes(maxBytes);
-if (bytes.length == 0) {
-return "";
-}
-var text = new String(bytes, StandardCharsets.UTF_8);
+        if (bytes.length == 0) {
+            return "";
+        }
+        var text = new String(bytes, StandardCharsets.UTF_8);
         require(Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8)), "a text is not UTF-8");
         return text;
     }
@@ -147,21 +147,21 @@ var text = new String(bytes, StandardCharsets.UTF_8);
     }
 
     /** How many of the remaining bytes of both are alike at their beginning. */
-public int commonPrefix(Decoder other) {
-int first = Arrays.mismatch(input, position, end, other.input, other.position, other.end);
-return first < 0 ? remaining() : first;
-}
+    public int commonPrefix(Decoder other) {
+        int first = Arrays.mismatch(input, position, end, other.input, other.position, other.end);
+        return first < 0 ? remaining() : first;
+    }
 
-public int commonSuffix(Decoder other) {
-int most = Math.min(remaining(), other.remaining());
-int alike = 0;
-while (alike < most && input[end - 1 - alike] == other.input[other.end - 1 - alike]) {
-alike++;
-}
-return alike;
-}
+    public int commonSuffix(Decoder other) {
+        int most = Math.min(remaining(), other.remaining());
+        int alike = 0;
+        while (alike < most && input[end - 1 - alike] == other.input[other.end - 1 - alike]) {
+            alike++;
+        }
+        return alike;
+    }
 
-public int position() {
+    public int position() {
         return position;
     }
 

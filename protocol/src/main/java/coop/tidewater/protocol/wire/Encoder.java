@@ -12,8 +12,9 @@ import java.util.function.BiConsumer;
 public final class Encoder {
     static final VarHandle BIG_ENDIAN_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    static final VarHandle LITTLE_ENDIAN_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-static final long TOP_BITS = 0x8080_8080_8080_8080L;
+    static final VarHandle LITTLE_ENDIAN_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final long TOP_BITS = 0x8080_8080_8080_8080L;
 
     private byte[] buffer;
     private int size;
@@ -46,28 +47,28 @@ static final long TOP_BITS = 0x8080_8080_8080_8080L;
 
     /** A number from 0 to 2^63 - 1: seven bits a byte, lowest first, the top bit set on all but the last. */
     public Encoder varint(long value) {
-if (value >>> 7 == 0 && size < buffer.length) {
-buffer[size++] = (byte) value;
-return this;
-}
-return longerVarint(value);
-}
+        if (value >>> 7 == 0 && size < buffer.length) {
+            buffer[size++] = (byte) value;
+            return this;
+        }
+        return longerVarint(value);
+    }
 
-/** Without a loop, as in {@link Decoder}. It may write past the number's end. */
-private Encoder longerVarint(long value) {
-if (value >>> 7 * Long.BYTES != 0 || buffer.length - size < Long.BYTES) {
-return varintByBytes(value);
-}
-long word = (value & 0x0fff_ffffL) | (value << 4 & 0x0fff_ffff_0000_0000L);
-word = (word & 0x0000_3fff_0000_3fffL) | (word << 2 & 0x3fff_0000_3fff_0000L);
-word = (word & 0x007f_007f_007f_007fL) | (word << 1 & 0x7f00_7f00_7f00_7f00L);
-int bytes = varintBytes(value);
-LITTLE_ENDIAN_LONG.set(buffer, size, word | (TOP_BITS & ~(-1L << Byte.SIZE * (bytes - 1))));
-size += bytes;
-return this;
-}
+    /** Without a loop, as in {@link Decoder}. It may write past the number's end. */
+    private Encoder longerVarint(long value) {
+        if (value >>> 7 * Long.BYTES != 0 || buffer.length - size < Long.BYTES) {
+            return varintByBytes(value);
+        }
+        long word = (value & 0x0fff_ffffL) | (value << 4 & 0x0fff_ffff_0000_0000L);
+        word = (word & 0x0000_3fff_0000_3fffL) | (word << 2 & 0x3fff_0000_3fff_0000L);
+        word = (word & 0x007f_007f_007f_007fL) | (word << 1 & 0x7f00_7f00_7f00_7f00L);
+        int bytes = varintBytes(value);
+        LITTLE_ENDIAN_LONG.set(buffer, size, word | (TOP_BITS & ~(-1L << Byte.SIZE * (bytes - 1))));
+        size += bytes;
+        return this;
+    }
 
-private Encoder varintByBytes(long value) {
+    private Encoder varintByBytes(long value) {
         if (value < 0) {
             throw new IllegalArgumentException("a varint cannot be negative: " + value);
         }
@@ -160,10 +161,10 @@ private Encoder varintByBytes(long value) {
     private void reserve(int bytes) {
         if (bytes > buffer.length - size) {
             grow(bytes);
-}
-}
+        }
+    }
 
-private void grow(int bytes) {
-buffer = Arrays.copyOf(buffer, Math.max(size + bytes, 2 * buffer.length));
+    private void grow(int bytes) {
+        buffer = Arrays.copyOf(buffer, Math.max(size + bytes, 2 * buffer.length));
     }
 }

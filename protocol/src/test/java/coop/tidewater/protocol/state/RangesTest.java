@@ -21,8 +21,12 @@ class RangesTest {
             Ranges joined = Ranges.of(ranges.stream().filter(each -> each < cut))
                     .followedBy(Ranges.of(ranges.stream().filter(each -> each >= cut)));
 
-            assertThat(ranges).isEqualTo(Ranges.of(numbers.stream().mapToLong(Long::longValue))).isEqualTo(joined);
-            assertThat(new NumberPage(ranges).bytes()).hasSize(ranges.encodedBytes()).hasSize(joined.encodedBytes());
+            assertThat(ranges)
+                    .isEqualTo(Ranges.of(numbers.stream().mapToLong(Long::longValue)))
+                    .isEqualTo(joined);
+            assertThat(new NumberPage(ranges).bytes())
+                    .hasSize(ranges.encodedBytes())
+                    .hasSize(joined.encodedBytes());
         }
     }
 }

@@ -36,7 +36,8 @@ class VarintTest {
             }
             int length = random.nextInt(input.length);
 
-            read(input, length).ifPresent(value -> assertThat(Arrays.copyOf(input, length)).startsWith(plainly(value)));
+            read(input, length)
+                    .ifPresent(value -> assertThat(Arrays.copyOf(input, length)).startsWith(plainly(value)));
         }
     }
 

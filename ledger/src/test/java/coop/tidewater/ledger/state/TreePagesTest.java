@@ -1,0 +1,58 @@
+package coop.tidewater.ledger.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.state.Owner;
+import coop.tidewater.protocol.state.PageRef;
+import coop.tidewater.protocol.tree.TreePage;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TreePagesTest {
+    private static final Owner OWNER = new Owner(Owner.Kind.SPACE, 3);
+    private static final int PAGES = 1_000;
+
+    private final MemoryStore store = new MemoryStore();
+
+    @BeforeEach
+    void savePages() {
+        var run = new Run.Builder(Table.TREE_PAGES);
+        for (int page = 0; page < PAGES; page++) {
+            run.add(TreePages.keyOf(OWNER, page), bytesOf(page));
+        }
+        store.write(List.of(run.build()));
+    }
+
+    @Test
+    void pagesThatFitInMemoryAreNeverReadFromTheDiskAgain() {
+        var pages = new TreePages(store, new WriteBehind(new MemoryStore(), Runnable::run), 2 << 20);
+
+        assertThat(pages.areAllInMemory()).isTrue();
+        readAll(pages);
+    }
+
+    @Test
+    void othersAreReadWhenTheyAreNeeded() {
+        var pages = new TreePages(store, new WriteBehind(store, Runnable::run), 1 << 19);
+
+        assertThat(pages.areAllInMemory()).isFalse();
+        readAll(pages);
+    }
+
+    private static void readAll(TreePages pages) {
+        for (int page = 0; page < PAGES; page++) {
+            assertThat(pages.get(OWNER, new PageRef(page, TreePage.hashOf(bytesOf(page)))))
+                    .isEqualTo(bytesOf(page));
+        }
+    }
+
+    private static byte[] bytesOf(int page) {
+        return ByteBuffer.allocate(1 << 10).putInt(page).array();
+    }
+}
