@@ -22,6 +22,7 @@ const MARKS = 1n << 14n;
 let nextMark = BigInt(Math.floor(Math.random() * Number(MARKS)));
 /** How long a current answer is sought once there is an old one. A wrong clock makes every answer seem old. */
 const SEARCH_FOR_CURRENT_MILLIS = 3_000;
+const BATCH_PATIENCE_MILLIS = 10_000;
 const LATEST_TIME = 2n ** 63n - 1n;
 
 const isOfCard = (question: Query<unknown>["question"]) => question.kind === "card" || question.kind === "access";
@@ -123,6 +124,36 @@ export class Client {
     });
     if (result instanceof ActionClosed) throw result;
     return result;
+  }
+
+  /**
+   * Sends up to some hundreds in one exchange, where a browser would have six under way. It gives what `submit` does for each, with an
+   * `ActionClosed` in the place of its receipt.
+   */
+  async submitAll(actions: readonly Action[], trying: Trying = {}): Promise<(Receipt | ActionClosed)[]> {
+    if (actions.length === 0) return [];
+    const ask = async (link: NodeLink, attempt: Try) => {
+      const kind = attempt.isRepeat ? "repeat" : "submit";
+      const claims = await link.ask(
+        actions.map((action) => ({ kind, action: Action.encode(action) })),
+        attempt,
+      );
+      return claims.map((claim, at) =>
+        claim.reply.kind === "receipt" ? this.#entryOf({ action: actions[at] as Action }, claim).receipt : undefined,
+      );
+    };
+    // One refusal fails a whole exchange, so what is left then goes singly.
+    const receipts = await this.nodes
+      .run(ask, { ...trying, patienceMillis: BATCH_PATIENCE_MILLIS }, "action")
+      .catch((error) => {
+        if (!(error instanceof NoAnswer)) throw error;
+      });
+    const singly = (action: Action) =>
+      this.submit(action, trying).catch((error) => {
+        if (error instanceof ActionClosed) return error;
+        throw error;
+      });
+    return Promise.all(actions.map((action, at) => receipts?.[at] ?? singly(action)));
   }
 
   /** The receipt of one row of a pay run, for as long as the nodes keep it. */

@@ -8,11 +8,11 @@ import { hash, labelledHash, SigningKey } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
 import { changeOf, type Line } from "./lines.ts";
 import { INVITATION_DAYS, type LinkOf, linkTo } from "./links.ts";
-import { ACTION_LIFE_MILLIS, type Member } from "./member.ts";
+import type { Member } from "./member.ts";
 import { accountName } from "./names.ts";
 import { provePossession } from "./new-key.ts";
 import { foldName, isSameName } from "./payment-name.ts";
-import { queries } from "./queries.ts";
+import { queries, type Reading } from "./queries.ts";
 import { PersonsName } from "./run-id.ts";
 import { ActionClosed } from "./setback.ts";
 import { type Account, type AccountCard, spendable } from "./state.ts";
@@ -22,7 +22,8 @@ import { concat, text, toHex, varint } from "./wire.ts";
 export const USUAL_REGISTER = "Brought forward";
 const MAX_NAME_BYTES = 40;
 const REFERENCE = /^(.+) \(([0-9a-f]{16})\)$/;
-const OPEN_AT_ONCE = 512;
+const ROWS_PER_EXCHANGE = 256;
+const EXCHANGES_AT_ONCE = 4;
 const MAX_SIGNINGS = 4;
 /** A page must be able to respond meanwhile. */
 const KEYS_BETWEEN_PAUSES = 500;
@@ -41,11 +42,19 @@ export interface Invited {
   readonly link?: LinkOf<"join">;
 }
 
+/** An account, and the key that it is offered to. */
+interface Opened {
+  readonly account: bigint;
+  readonly key: Uint8Array;
+}
+
 interface Planned extends RegisterRow {
   readonly seed: Uint8Array;
-  /** If it has been opened. */
-  account?: bigint;
+  opened?: Opened;
 }
+
+type Numbered = Planned & { readonly index: number };
+type Offer = Operation & { kind: "offerAccount" | "offerWithBalance" };
 
 export interface RegisterPlan {
   readonly register: string;
@@ -83,7 +92,7 @@ export async function planRegister(
   const rows = withSeeds(people, secret, register);
   await noteOpened(steward, own, { register, rows }, trying);
 
-  const fresh = rows.filter(({ account }) => account === undefined);
+  const fresh = rows.filter(({ opened }) => !opened);
   const net = fresh.reduce((sum, { balance }) => sum + balance, 0n);
   const backed = fresh.reduce((sum, { balance, creditLimit }) => sum + larger(creditLimit, -balance), 0n);
   const backing = (await client.readNewest([queries.coop(own.coop)], trying))[0]?.value?.backing;
@@ -134,7 +143,8 @@ async function noteOpened(
   for (const [index, row] of rows.entries()) {
     if (unmatched.size === 0) return;
     if (index % KEYS_BETWEEN_PAUSES === 0) await pause(0);
-    const mark = markOf(new SigningKey(row.seed));
+    const ticket = new SigningKey(row.seed);
+    const mark = markOf(ticket);
     const line = unmatched.get(mark);
     if (!line) continue;
     if (changeOf(line) !== -row.balance) {
@@ -144,9 +154,9 @@ async function noteOpened(
       );
     }
     unmatched.delete(mark);
-    row.account = line.counterparty;
+    row.opened = { account: line.counterparty, key: ticket.publicKey };
   }
-  const [[stranger], fresh] = [unmatched.values(), rows.find((row) => row.account === undefined)];
+  const [[stranger], fresh] = [unmatched.values(), rows.find((row) => !row.opened)];
   if (stranger && fresh) {
     throw refusal(
       `this register has opened account ${accountName(stranger.counterparty)} for a name that is not in the file, or from another device, and that could be ${fresh.name}. ` +
@@ -170,75 +180,111 @@ export async function inviteRegister(
   { lifeSeconds = INVITATION_DAYS * 86_400n, renews, onProgress, ...trying }: InvitingMany = {},
 ): Promise<Invited[]> {
   const perform = await performer(steward, renews ? rows.length : fresh.count, trying);
-  const waiting = async (account: bigint, row: Planned): Promise<Invited> => ({
-    account,
-    status: "waiting",
-    link: await linkTo(steward, account, row, nodes),
-  });
-  const lookUp = async (account: bigint, row: Planned): Promise<Invited> => {
-    const [card] = await steward.client.readNewest([queries.card(account)], trying);
-    const access = accessOf(card?.value as AccountCard, card?.time ?? 0n);
-    if (!isOffered(access)) return { account, status: hasLapsed(access) ? "lapsed" : "taken" };
-    return hasKey(access, new SigningKey(row.seed).publicKey) ? waiting(account, row) : { account, status: "replaced" };
-  };
-  const open = async (row: Planned): Promise<Invited> => {
+  const open = async (row: Planned): Promise<Offer> => {
     const ticket = new SigningKey(row.seed);
     const terms = { held: larger(0n, row.balance), owed: larger(0n, -row.balance), creditLimit: row.creditLimit };
-    const reference = `${register} (${markOf(ticket)})`;
-    const { verdict, created } = await perform({
+    return {
       kind: "offerWithBalance",
       newKey: await provePossession(ticket),
       lifeSeconds,
       ...terms,
-      reference,
-    });
-    if (created === undefined)
-      throw new Error(`it has stopped at ${row.name}: ${verdict}. A repeat goes on from there`);
-    return verdict === "done" ? waiting(created, row) : lookUp(created, row);
+      reference: `${register} (${markOf(ticket)})`,
+    };
   };
-  const revisit = async (account: bigint, row: Planned): Promise<Invited> => {
-    const before = await lookUp(account, row);
-    if (!renews || before.status === "taken") return before;
-    const ticket = SigningKey.generate();
-    await perform({ kind: "offerAccount", newKey: await provePossession(ticket), lifeSeconds, account });
-    return lookUp(account, { ...row, seed: ticket.revealSeed() });
+  const offerAgain = async ({ seed, opened }: Planned): Promise<Offer> => ({
+    kind: "offerAccount",
+    newKey: await provePossession(new SigningKey(seed)),
+    lifeSeconds,
+    account: opened?.account,
+  });
+
+  const invited = new Map<number, Invited>();
+  const note = async (row: Numbered, account: bigint, status: Invited["status"]) => {
+    invited.set(row.index, {
+      account,
+      status,
+      ...(status === "waiting" && { link: await linkTo(steward, account, row, nodes) }),
+    });
+    onProgress?.(invited.size);
+  };
+  const lookUp = async (some: readonly Numbered[]) => {
+    const opened = some.map((row) => row.opened as Opened);
+    const cards = await steward.client.readNewest(
+      opened.map(({ account }) => queries.card(account)),
+      trying,
+    );
+    await Promise.all(
+      opened.map(({ account, key }, at) =>
+        note(some[at] as Numbered, account, statusOf(cards[at] as Reading<AccountCard>, key)),
+      ),
+    );
+  };
+  const offering = (offerOf: (row: Planned) => Promise<Offer>) => async (some: readonly Numbered[]) => {
+    const offers = await Promise.all(some.map(offerOf));
+    const noteOutcome = ({ verdict, created: account }: Outcome, at: number) => {
+      const row = some[at] as Numbered;
+      if (verdict === "done") return note(row, account as bigint, "waiting");
+      const known = account ?? row.opened?.account;
+      if (known === undefined)
+        throw new Error(`it has stopped at ${row.name}: ${verdict}. A repeat goes on from there`);
+      return lookUp([{ ...row, opened: { account: known, key: (offers[at] as Offer).newKey.key } }]);
+    };
+    await Promise.all((await perform(offers)).map(async (outcome, at) => noteOutcome(outcome, at)));
   };
 
-  const invited = new Map<Planned, Invited>();
+  const all = rows.map((row, index) => ({ ...row, index }));
+  const [earlier, unopened] = [all.filter(({ opened }) => opened), all.filter(({ opened }) => !opened)];
+  await inExchanges(earlier, lookUp);
+  const unused = earlier.filter(({ index }) => renews && invited.get(index)?.status !== "taken");
+  await inExchanges(
+    unused.map((row) => ({ ...row, seed: crypto.getRandomValues(new Uint8Array(32)) })),
+    offering(offerAgain),
+  );
   // The debts come first, since they pay the steward.
-  for (const isDebt of [true, false]) {
-    await sideBySide(
-      rows.filter(({ balance }) => balance < 0n === isDebt),
-      async (row) => {
-        invited.set(row, await (row.account === undefined ? open(row) : revisit(row.account, row)));
-        onProgress?.(invited.size);
-      },
-    );
-  }
-  return rows.map((row) => invited.get(row) as Invited);
+  await inExchanges(
+    unopened.filter(({ balance }) => balance < 0n),
+    offering(open),
+  );
+  await inExchanges(
+    unopened.filter(({ balance }) => balance >= 0n),
+    offering(open),
+  );
+  return all.map(({ index }) => invited.get(index) as Invited);
 }
 
-/** For so many actions, each of which is safe to sign again. Another of the steward's devices may use a number first. */
+function statusOf({ value, time }: Reading<AccountCard>, ticket: Uint8Array): Invited["status"] {
+  const access = accessOf(value, time);
+  if (!isOffered(access)) return hasLapsed(access) ? "lapsed" : "taken";
+  return hasKey(access, ticket) ? "waiting" : "replaced";
+}
+
+/** For so many offers, each of which is safe to sign again. Another of the steward's devices may use a number first. */
 async function performer(steward: Member, count: number, trying: Trying) {
   let next = await steward.takeNumbers(count, trying);
-  return async (operation: Operation): Promise<Outcome> => {
-    for (let signings = 1; ; signings++) {
-      const action = await (signings === 1 ? steward.signAs(next++, operation) : steward.sign(operation, trying));
-      try {
-        return (await steward.client.submit(action, { patienceMillis: 2 * ACTION_LIFE_MILLIS, ...trying })).inclusion
-          .outcome;
-      } catch (error) {
-        if (!(error instanceof ActionClosed) || signings === MAX_SIGNINGS) throw error;
-      }
-    }
+  const perform = async (offers: readonly Offer[], signings = 1): Promise<Outcome[]> => {
+    const actions = await Promise.all(
+      offers.map((offer) => (signings === 1 ? steward.signAs(next++, offer) : steward.sign(offer, trying))),
+    );
+    const results = await steward.client.submitAll(actions, trying);
+    return Promise.all(
+      results.map(async (result, at) => {
+        if (!(result instanceof ActionClosed)) return result.inclusion.outcome;
+        if (signings === MAX_SIGNINGS) throw result;
+        return (await perform([offers[at] as Offer], signings + 1))[0] as Outcome;
+      }),
+    );
   };
+  return perform;
 }
 
 /** After a failure it begins no more. */
-async function sideBySide<T>(items: readonly T[], work: (item: T) => Promise<void>): Promise<void> {
+async function inExchanges<T>(items: readonly T[], work: (some: readonly T[]) => Promise<void>): Promise<void> {
   let next = 0;
   const worker = async () => {
-    while (next < items.length) await work(items[next++] as T);
+    while (next < items.length) {
+      next += ROWS_PER_EXCHANGE;
+      await work(items.slice(next - ROWS_PER_EXCHANGE, next));
+    }
   };
-  await Promise.all(Array.from({ length: OPEN_AT_ONCE }, worker)).finally(() => (next = items.length));
+  await Promise.all(Array.from({ length: EXCHANGES_AT_ONCE }, worker)).finally(() => (next = items.length));
 }
