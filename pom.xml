@@ -145,6 +145,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>-Xmx2g -XX:+ExitOnOutOfMemoryError --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.module=ALL-UNNAMED</argLine>
+          <excludedEnvironmentVariables>AWS_REGION,AWS_DEFAULT_REGION</excludedEnvironmentVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -43,11 +43,12 @@ record TestRun(boolean passed, String log) {
         command.addAll(options);
         files.forEach(file -> command.add("--select-class=" + classOf(file)));
         Path log = folder.resolve("log");
-        Process process = new ProcessBuilder(command)
+        ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(module.toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+                .redirectOutput(log.toFile());
+        builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
+        Process process = builder.start();
         if (!process.waitFor(MAX_MINUTES, TimeUnit.MINUTES)) {
             process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly();

@@ -106,8 +106,6 @@ class BucketTest {
     }
 
     @Test
-    @DisabledIfEnvironmentVariable(named = "AWS_REGION", matches = ".+")
-    @DisabledIfEnvironmentVariable(named = "AWS_DEFAULT_REGION", matches = ".+")
     void requestsAreSignedForTheRegionOfTheProfile(@TempDir Path folder) throws IOException {
         Path profile = Files.writeString(folder.resolve("config"), "[default]\nregion = fr-par\n");
         System.setProperty("aws.configFile", profile.toString());
