@@ -22,4 +22,3 @@ A certificate now often comes before the node has made the block, so it is check
 | | Found | |
 |---|---|---|
 | BBR's pacing as a cause of late events. Kernel TCP alone, with our sizes and a fivefold step in them, 140 ms apart and back | Over 100 ms late: 0.26% with BBR and 0.25% with cubic, in packets of 60,000 bytes. In those of 1,500, 0.86% and 0.49% | Left to the system |
-| A client that asks its two other nodes 300 ms apart | By arithmetic it saves 0.02 of a core, and costs a liar's members 300 ms | Not built |

@@ -573,3 +573,6 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [storage-22](storage-22-unread-progress.md) One failed read of `progress` sent an archive back to the genesis
 - [storage-23](storage-23-statements-after-a-gap.md) After a vote to release, most members got no statement of the next period
 - [thin-1](thin-1-a-long-page-holds-up-a-connection.md) On a thin uplink, a long page of posts held up all other answers on its connection
+- [780](780-three-hundred-real-nodes-again.md) Three hundred real nodes again
+- [781](781-collectors-of-shares.md) Collectors of shares
+- [782](782-hedging-in-turn.md) Hedging in turn

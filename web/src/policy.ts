@@ -15,6 +15,8 @@ const MOST_PATIENCE_MILLIS = 2_000;
 const FIRST_AVOIDANCE_MILLIS = 5_000;
 const MOST_DOUBLINGS = 6;
 const HEDGE_WIDTH = 2;
+const NODES_AFTER_A_FIRST_STALL = 4;
+const STAGGER_MILLIS = 150;
 const FAILURES_BEFORE_BACKOFF = 3;
 const FIRST_BACKOFF_MILLIS = 50;
 const MOST_BACKOFF_DOUBLINGS = 5;
@@ -197,6 +199,8 @@ export class Failover {
   #failures = 0;
   #silences = 0;
   #stalls = 0;
+  #staggered = 0;
+  #staggeredAt = Infinity;
 
   constructor(
     private readonly policy: FailoverPolicy,
@@ -210,11 +214,17 @@ export class Failover {
     if (now < this.due) return [];
     const isFirst = this.#attempts.size === 0;
     const asked = isFirst ? [this.#open(this.firstNode, now)] : [];
-    const hedges = isFirst
-      ? this.policy.isAvoided(this.firstNode, now)
-      : !this.#isOneShort && this.#noteOverdue(now) && this.kind === "action";
+    let width = 1;
     let reach: Reach = "near";
-    while (asked.length < (hedges ? HEDGE_WIDTH : 1)) {
+    if (isFirst) {
+      width = this.policy.isAvoided(this.firstNode, now) ? HEDGE_WIDTH : 1;
+    } else if (now >= this.#staggeredAt) {
+      width = this.#stagger(now);
+      reach = "anywhere";
+    } else if (!this.#isOneShort && this.#noteOverdue(now) && this.kind === "action") {
+      width = this.#stalls > 0 && this.#staggered === 0 ? this.#stagger(now) : HEDGE_WIDTH;
+    }
+    while (asked.length < width) {
       const node = this.policy.best((candidate) => this.#timesAsked(candidate, now), reach, now);
       if (node < 0) break;
       asked.push(this.#open(node, now));
@@ -228,6 +238,7 @@ export class Failover {
   /** `Infinity` if only news can change anything. */
   get due(): number {
     if (this.#isOneShort) return this.restUntil;
+    if (this.#staggeredAt !== Infinity) return max(this.#staggeredAt, this.restUntil);
     const untils = (isOpen: boolean) =>
       [...this.#attempts.values()].filter((attempt) => attempt.isOpen === isOpen).map(({ until }) => until);
     return max(this.restUntil, ...untils(true), this.#lacksNodes ? min(...untils(false)) : -Infinity);
@@ -243,7 +254,7 @@ export class Failover {
     attempt.taken = min(now, attempt.until);
     this.policy.heardFrom(node, attempt.sent, now);
     let patience = this.policy.answerMillis();
-    if (this.#stalls > 0) patience = this.policy.jittered(patience << min(this.#stalls - 1, MOST_STALL_DOUBLINGS));
+    if (this.#stalls > 0) patience = this.policy.jittered(patience << min(this.#stalls, MOST_STALL_DOUBLINGS));
     attempt.until = max(attempt.until, attempt.taken + patience);
   }
 
@@ -269,6 +280,11 @@ export class Failover {
       if (other !== node && attempt.isOpen && now >= attempt.until) this.policy.outrun(other, attempt.sent, now);
     }
     this.policy.answeredBy(node, this.kind, now);
+  }
+
+  #stagger(now: number): number {
+    this.#staggeredAt = ++this.#staggered < NODES_AFTER_A_FIRST_STALL ? now + STAGGER_MILLIS : Infinity;
+    return 1;
   }
 
   #noteOverdue(now: number): boolean {

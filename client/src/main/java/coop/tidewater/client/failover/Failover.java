@@ -30,6 +30,14 @@ public final class Failover {
      */
     private static final int HEDGE_WIDTH = 2;
 
+    /**
+     * A first stall is mostly the network's own time, and over in a moment. So nodes are added one by one, and most actions need
+     * few of them. If a third acknowledge and then do nothing, four more leave one action in 243.
+     */
+    private static final int NODES_AFTER_A_FIRST_STALL = 4;
+
+    private static final long STAGGER_MILLIS = 150;
+
     /** A few failures are bad luck with nodes. More suggest that all are busy, and that haste would make it worse. */
     private static final int FAILURES_BEFORE_BACKOFF = 3;
 
@@ -70,6 +78,8 @@ public final class Failover {
     private int failures;
     private int silences;
     private int stalls;
+    private int staggered;
+    private long staggeredMillis = NEVER;
 
     Failover(FailoverPolicy policy, Kind kind, int firstNode, long nowMillis) {
         this.policy = policy;
@@ -89,13 +99,18 @@ public final class Failover {
         }
         var asked = new ArrayList<Integer>(HEDGE_WIDTH);
         int width;
+        Reach reach = Reach.NEAR;
         if (attempts.isEmpty()) {
             asked.add(open(firstNode, nowMillis));
             width = policy.isAvoided(firstNode, nowMillis) ? HEDGE_WIDTH : 1;
+        } else if (nowMillis >= staggeredMillis) {
+            width = stagger(nowMillis);
+            reach = Reach.ANYWHERE;
+        } else if (!isOneShort && noteOverdue(nowMillis) && kind == Kind.ACTION) {
+            width = stalls > 0 && staggered == 0 ? stagger(nowMillis) : HEDGE_WIDTH;
         } else {
-            width = !isOneShort && noteOverdue(nowMillis) && kind == Kind.ACTION ? HEDGE_WIDTH : 1;
+            width = 1;
         }
-        Reach reach = Reach.NEAR;
         while (asked.size() < width) {
             int node = policy.best(candidate -> timesAsked(candidate, nowMillis), reach, nowMillis);
             if (node < 0) {
@@ -109,10 +124,18 @@ public final class Failover {
         return asked;
     }
 
+    private int stagger(long nowMillis) {
+        staggeredMillis = ++staggered < NODES_AFTER_A_FIRST_STALL ? nowMillis + STAGGER_MILLIS : NEVER;
+        return 1;
+    }
+
     /** When {@link #poll} may next give a node, unless something is heard first; or {@link #NEVER}. */
     public long dueMillis() {
         if (isOneShort) {
             return restUntilMillis;
+        }
+        if (staggeredMillis != NEVER) {
+            return Math.max(staggeredMillis, restUntilMillis);
         }
         long due = restUntilMillis;
         long firstFree = NEVER;
@@ -135,7 +158,7 @@ public final class Failover {
             attempt.takenMillis = Math.min(nowMillis, attempt.untilMillis);
             long patience = policy.answerMillis();
             if (stalls > 0) {
-                patience = policy.jittered(patience << Math.min(stalls - 1, MOST_STALL_DOUBLINGS));
+                patience = policy.jittered(patience << Math.min(stalls, MOST_STALL_DOUBLINGS));
             }
             attempt.untilMillis = Math.max(attempt.untilMillis, attempt.takenMillis + patience);
         }
