@@ -1,29 +1,112 @@
-/** How long a landlord waits for the review of a collection, and for its receipts. */
-import { expect } from "@playwright/test";
-import { test } from "./town.ts";
+/** How long claims and departures take, through each interface, in co-ops of three sizes. Every tenth rent bounces. */
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { expect, test } from "@playwright/test";
+import { FolderStore } from "../src/folder-store.ts";
+import { changeClaim, collectionOfDue, Dues, exportAccount, localMonthOf, Outbox, signAction } from "../src/index.ts";
+import { Network, ROOT } from "./network.ts";
+import { Person, PHONE } from "./person.ts";
 
-for (const count of [2, 200]) {
-  test(`the rent of ${count} tenants`, async ({ town }) => {
-    const landlord = await town.enrol(0n);
-    const numbers: string[] = [];
-    const moveIn = async () => {
-      const tenant = await town.enrol(1n);
-      await tenant.rentsFrom(landlord, "Rent", 1n);
-      numbers.push(tenant.number);
+const FIRST_TENANT = 4n;
+const MOST_TENANTS = 5_000;
+const GRANTS_AT_ONCE = 250;
+
+async function found(network: Network, members: number): Promise<void> {
+  const java = join((await network.commons("jdk")).trim(), "bin/java");
+  const source = join(ROOT, "cli/src/test/java/coop/tidewater/cli/CrowdedDemo.java");
+  execFileSync(java, ["-cp", join(ROOT, "dist/*"), source, network.folder, String(members)], { stdio: "pipe" });
+  await network.start(4);
+}
+
+async function grant(network: Network, name: string, tenants: number): Promise<void> {
+  const { client, key } = network.member("alice");
+  const mandate = {
+    kind: "monthly",
+    key: key.publicKey,
+    name,
+    recipient: 1n,
+    amount: 1n,
+    nextMonth: localMonthOf(BigInt(Date.now())),
+  } as const;
+  const queue = Array.from({ length: tenants }, (_, index) => FIRST_TENANT + BigInt(index)).values();
+  const lane = async () => {
+    for (const account of queue) {
+      const operation = { kind: "vote", account, motion: { kind: "grant", mandate } } as const;
+      await client.submit(
+        await signAction(client.verifier.network, key, {
+          signer: account,
+          number: BigInt(Date.now()),
+          expiry: 0n,
+          operation,
+        }),
+      );
+    }
+  };
+  await Promise.all(Array.from({ length: GRANTS_AT_ONCE }, lane));
+  await network.settle();
+}
+
+for (const members of [10, 10_000, 300_000]) {
+  test(`a co-op of ${members} members`, async ({ browser }) => {
+    test.setTimeout(900_000);
+    const [network, tenants] = [new Network(undefined, true), Math.min(members, MOST_TENANTS)];
+    const time = async <T>(what: string, step: () => Promise<T>) => {
+      const start = performance.now();
+      const result = await step();
+      console.log(`${members}: ${what}: ${((performance.now() - start) / 1000).toFixed(2)} s`);
+      return result;
     };
-    while (numbers.length < count) await Promise.all(Array.from({ length: Math.min(count, 25) }, moveIn));
-    const phone = await landlord.phone();
-    await phone.unfold("Collect a monthly payment");
+    const command = (line: string) => time(`commons ${line}`, () => network.commons(...line.split(" ")));
+    try {
+      await found(network, members);
+      const bob = network.member("bob");
+      const paid = tenants - Math.floor(tenants / 10);
 
-    const start = performance.now();
-    await phone.submit({ "From account": numbers.join() }, "Collect");
-    await phone.dialog.waitFor();
-    const reviewed = performance.now();
-    await phone.confirm();
-    const confirmed = performance.now();
-    await expect(phone.balance).toHaveText(`${count} credits`, { timeout: 200_000 });
-    console.log(
-      `${count}: reviewed in ${Math.round(reviewed - start)} ms, paid in ${Math.round(performance.now() - confirmed)} ms`,
-    );
+      await grant(network, "Rent", tenants);
+      const said = await time("commons mandate collect", () =>
+        network.commons("mandate", "collect", "--as", "bob").catch(({ stdout }) => stdout),
+      );
+      expect(said).toContain(`${paid.toLocaleString("en")} of ${tenants.toLocaleString("en")} payments are made`);
+
+      await grant(network, "Gas", tenants);
+      await command("balance bob");
+      await command("claim arrears bob");
+      const headers = {
+        authorization: `Bearer ${(await network.commons("pass", String(network.urls[0]), "--as", "bob")).trim()}`,
+      };
+      const listed = await time("HTTP, the claims", async () =>
+        (await fetch(`${network.urls[0]}/v1/accounts/1/claims`, { headers })).json(),
+      );
+      expect(listed.value.entries).toHaveLength(tenants - paid);
+      const dues = await time("the library, what is owed", () => new Dues(bob.client, bob.account).owedTo());
+      const outbox = new Outbox(bob, new FolderStore(join(network.folder, "till")));
+      await time("the library, collecting", () => outbox.collect(dues.flatMap((due) => collectionOfDue(due) ?? [])));
+      await time("the library, an invoice", () =>
+        outbox.act(changeClaim(1n, "bill", { party: 0n, name: "No.1", amount: 5n })),
+      );
+      await time("the library, an export", () => exportAccount(bob.client, bob.account));
+
+      await grant(network, "Heat", tenants);
+      const phone = await Person.arrive(browser, network, { key: "bob", ...PHONE });
+      await time("the page, the arrears", () => phone.page.getByRole("list", { name: "Owed to you" }).waitFor());
+      await time("the page, the review", () =>
+        phone.press("Collect all that is due").then(() => phone.dialog.waitFor()),
+      );
+      await time("the page, collecting", () =>
+        phone.confirm().then(() => phone.dialog.getByRole("alert").waitFor({ timeout: 300_000 })),
+      );
+      await expect(phone.balance).toHaveText(`${(1_000 + 3 * paid).toLocaleString("en")} credits`);
+      await phone.page.context().close();
+
+      await command("claim invoice alice No.2 5 --as bob");
+      await command("claim pay bob No.2 5 --as alice");
+      await command(`member export bob ${network.folder}/bob.zip`);
+      await network.commons("member", "close", "--as", "carol");
+      await command("member close --now --as carol");
+      await network.commons("member", "move", "0", "--as", "carol");
+      await command("member admit carol --as steward");
+    } finally {
+      await network.stop();
+    }
   });
 }

@@ -11,7 +11,7 @@ import { Client, Member, type Operation, parseKeyFile, queries, supermajority } 
 import { claimPorts } from "./ports.ts";
 
 const DAY_MILLIS = 86_400_000;
-const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const COMMONS = process.env.COMMONS ?? join(ROOT, "commons");
 export const PAGE_ON_DISK = pathToFileURL(
   join(ROOT, "node/src/main/resources/coop/tidewater/node/api/index.html"),

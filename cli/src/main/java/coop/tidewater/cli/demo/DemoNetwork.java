@@ -1,5 +1,7 @@
 package coop.tidewater.cli.demo;
 
+import java.util.function.Consumer;
+
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.LedgerClient;
@@ -84,6 +86,11 @@ public final class DemoNetwork {
 
     /** @param archive the address of its one archive, which is then enough */
     public List<NodeFolder> found(Ports ports, Optional<Address> archive, Unit unit) throws IOException {
+        return found(ports, archive, unit, _ -> {});
+    }
+
+    /** @param crowd adds to the usual members */
+    public List<NodeFolder> found(Ports ports, Optional<Address> archive, Unit unit, Consumer<Founding> crowd) throws IOException {
         List<NodeKeys> keys =
                 Stream.generate(NodeKeys::generate).limit(ports.count()).toList();
         var seats = new ArrayList<Seat>();
@@ -91,7 +98,7 @@ public final class DemoNetwork {
             PublicKey operator = wallet.newKey("operator" + id).secret().publicKey();
             seats.add(keys.get(id).seat(id, operator, ports.peers().get(id)));
         }
-        Genesis genesis = foundState(new Roster(0, seats), archive, unit);
+        Genesis genesis = foundState(new Roster(0, seats), archive, unit, crowd);
         var nodes = new ArrayList<NodeFolder>();
         for (int id = 0; id < ports.count(); id++) {
             nodes.add(folder.found(
@@ -115,7 +122,7 @@ public final class DemoNetwork {
         return settings;
     }
 
-    private Genesis foundState(Roster roster, Optional<Address> archive, Unit unit) throws IOException {
+    private Genesis foundState(Roster roster, Optional<Address> archive, Unit unit, Consumer<Founding> crowd) throws IOException {
         try (Founding founding =
                 Founding.inFolder(folder.foundingState(), System.currentTimeMillis() + clockOffset.toMillis())) {
             founding.setUnit(unit);
@@ -137,7 +144,8 @@ public final class DemoNetwork {
                 founding.setArchives(
                         Archives.NONE.requiring(1).with(new Archives.Archive(account, "http://" + archive.get())));
             }
-            return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
+            crowd.accept(founding);
+ return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
         }
     }
 

@@ -1,0 +1,34 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.cli.demo.DemoNetwork;
+import java.time.Duration;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import coop.tidewater.node.config.LoopbackPorts;
+import java.util.Optional;
+import java.nio.file.Path;
+import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.cli.user.Wallet;
+
+/** Founds the network of {@code commons up} with more members, for web/browser/landlord.benchmark.ts. */
+public final class CrowdedDemo {
+    private static final int WITH_ALICES_KEY = 5_000;
+
+    private CrowdedDemo() {}
+
+    /** It takes the folder, and the number of members. Every tenth has nothing. */
+    public static void main(String[] arguments) throws IOException {
+        var wallet = new Wallet(Path.of(arguments[0]));
+        new DemoNetwork(wallet, Duration.ZERO, true).found(Ports.claim(LoopbackPorts.firstOf(4), 4), Optional.empty(), Unit.CREDITS, founding -> {
+            PublicKey alices = wallet.key("alice").secret().publicKey();
+            for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
+                PublicKey key = index < WITH_ALICES_KEY ? alices : PublicKey.of(Hash.of(new Encoder().varint(index)).bytes());
+                founding.addAccount(Account.member(key, 0, index % 10 == 9 ? 0 : 10));
+            }
+        });
+    }
+}
