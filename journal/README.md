@@ -223,6 +223,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [651](651-the-ration-of-touches.md) Who may touch the trees
 - [652](652-a-share-for-each-account.md) One quota for the state, and a share for each account
 - [653](653-a-treasurys-invoice.md) A treasury pays one invoice
+- [770](770-claims.md) Claims: invoices, missed rents and refunds
+- [771](771-moving-and-closing.md) Moving and closing an account
 - [640](640-a-request-paid-under-version-1.md) A request that was paid under version 1 is found on the statement
 - [556](556-what-outlives-a-phone.md) Mandates and offices belong to accounts
 - [670](670-one-key-votes-for-a-trustee.md) One key votes for a trustee

@@ -13,6 +13,8 @@ import { MAX_VARINT, whole } from "./wire.ts";
 const DAY_MILLIS = 86_400_000;
 const MAX_UNTOUCHED_MONTHS = 120n;
 const FEW_ENTRIES = 32;
+/** Or a tenant who changed a mandate in every block would hold the list up. Theirs may then show a month that has just been paid. */
+const MAX_READINGS = 4;
 
 type Terms = Pick<Tenancy, "name" | "amount" | "nextMonth"> & { readonly held?: boolean };
 type Rents = ReadonlyMap<bigint | undefined, readonly Terms[]>;
@@ -94,10 +96,10 @@ export class Dues {
     let [all, rents, wanted] = [[] as Due[], await readRents(), undefined as Set<bigint | undefined> | undefined];
     const isCreditor = sort === sorts.claims || sort === sorts.settled;
     const partyOf = (due: Due) => (isCreditor ? due.debtor : due.creditor);
-    while (wanted?.size !== 0) {
+    for (let reading = 1; wanted?.size !== 0; reading++) {
       const [before, asked] = [rents, wanted];
       const dues = await this.#combine(sort, isCreditor, before, month);
-      const after = await readRents();
+      const after = reading === MAX_READINGS ? before : await readRents();
       const isAsked = (party: bigint | undefined) => asked?.has(party) ?? true;
       const unsteady = new Set(
         [...before.keys(), ...after.keys()].filter(

@@ -145,7 +145,8 @@ export function SendRun({ session }: { session: Session }) {
     await connection.keepPosition();
     if (!isNew) throw paidBefore(run);
     const skipped = (await skippedRows(member, run, connection.once).catch(stopped)).map(
-      (row) => ` Row ${figure(row + 1)} was left out, because that request or month's rent was paid already.`,
+      (row) =>
+        ` Row ${figure(row + 1)} was left out, because all or a part of that request, invoice or rent was paid already. Any rest is still owed.`,
     );
     report.value = `The ledger proves that “${run.id.name}” is paid: ${counted(run.rows.length, "row")}.${skipped.join("")}`;
     await session.refresh().catch(() => {});

@@ -1,5 +1,8 @@
 package coop.tidewater.cli;
 
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
@@ -117,11 +120,16 @@ record RentCollection(Acting acting, List<String> payers) {
             session.read(new Query.OfAccount(signer));
             long asOfMillis = session.lastReadMillis();
             Dues all = session.duesOf(signer);
-            if (payers.isEmpty()) {
+            var named = new LinkedHashSet<>(payers.stream().map(acting.wallet()::account).toList());
+            if (named.isEmpty()) {
                 dues.addAll(all.owedTo());
+            } else if (named.size() > FEW && !Version1Forms.isInVersion1(session.client().verifier())) {
+                var listed = new HashSet<>(all.tenants().keySet());
+ listed.retainAll(named);
+ named.removeAll(listed);
+                all.owedTo().stream().filter(due -> listed.contains(due.debtor())).forEach(dues::add);
             }
-            for (long payer :
-                    payers.stream().map(acting.wallet()::account).distinct().toList()) {
+            for (long payer : named) {
                 dues.addAll(payer == signer ? all.owedBy() : all.with(payer).owedTo());
                 if ((payer == signer ? all.landlords() : all.with(payer).tenants()).isEmpty()) {
                     withoutMandate.add(payer);

@@ -27,8 +27,8 @@ public final class CrowdedDemo {
             PublicKey alices = wallet.key("alice").secret().publicKey();
             for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
                 PublicKey key = index < WITH_ALICES_KEY ? alices : PublicKey.of(Hash.of(new Encoder().varint(index)).bytes());
-                founding.addAccount(Account.member(key, 0, index % 10 == 9 ? 0 : 10));
-            }
-        });
+                founding.addAccount(Account.member(key, 0, index % 10 == 9 ? 0 : 10)); } });
+ // The command looks for that key, and starts no archive since its account is not listed as one.
+ wallet.link(wallet.newKey("archive"), 0);
     }
 }

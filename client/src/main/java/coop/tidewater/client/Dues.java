@@ -39,7 +39,10 @@ public final class Dues {
     /** One party seldom has more. */
     private static final int FEW_ENTRIES = 32;
 
-    public interface Reader {
+    /** Or a tenant who changed a mandate in every block would hold the list up. Theirs may then show a month that has just been paid. */
+ private static final int MAX_READINGS = 4;
+
+ public interface Reader {
         <T> Reading<T> read(Query<T> query);
     }
 
@@ -139,10 +142,11 @@ public final class Dues {
         long month = Months.at(reader.read(new Query.OfAccount(account)).block().timeMillis(), ZoneId.systemDefault());
         var all = new TreeMap<ClaimKey, Due>();
         Map<Long, List<Tenancy>> rents = readRents.get();
-        for (Predicate<Long> isWanted = _ -> true; ; ) {
+        Predicate<Long> isWanted = _ -> true;
+ for (int reading = 1; ; reading++) {
             Map<Long, List<Tenancy>> before = rents;
             SortedMap<ClaimKey, Due> dues = read(sort, before, month);
-            Map<Long, List<Tenancy>> after = readRents.get();
+            Map<Long, List<Tenancy>> after = reading == MAX_READINGS ? before : readRents.get();
             Set<Long> unsteady = Stream.concat(before.keySet().stream(), after.keySet().stream())
                     .filter(isWanted.and(other -> !Objects.equals(before.get(other), after.get(other))))
                     .collect(Collectors.toSet());
