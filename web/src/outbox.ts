@@ -184,8 +184,14 @@ export class Outbox {
     await sendVolley(
       this.member,
       all.filter((rent) => !doubts.has(rent)),
-      async (rent, action) =>
-        tell({ rent, fate: await this.#finalFate(action, (setback) => this.options.onSetback?.(setback)) }),
+      async (rent, action, answer) =>
+        tell({
+          rent,
+          fate:
+            answer instanceof ActionClosed
+              ? await this.#finalFate(action, () => {})
+              : { kind: "receipted", entry: { action, receipt: answer } },
+        }),
       this.options,
     );
     await this.options.beforeReceipt?.();

@@ -2,24 +2,32 @@
 import type { Action, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
+import type { Receipt } from "./receipts.ts";
+import type { ActionClosed } from "./setback.ts";
 
-const MAX_IN_FLIGHT = 500;
+/** A browser has only six exchanges under way, and each costs the check of a certificate. */
+const [EXCHANGES, ACTIONS_PER_EXCHANGE] = [4, 250];
 
 export type Collection = Operation & { kind: "collect" };
 
 export async function sendVolley(
   member: Member,
   all: readonly Collection[],
-  deliver: (rent: Collection, action: Action) => Promise<void>,
+  take: (rent: Collection, action: Action, answer: Receipt | ActionClosed) => Promise<void>,
   trying: Trying,
 ): Promise<void> {
   let number = await member.takeNumbers(all.length, trying);
   // A payer who has enough for one month pays the older.
   for (const month of [...new Set(all.map((rent) => rent.month))].sort((one, other) => Number(one) - Number(other))) {
-    const queue = all.filter((rent) => rent.month === month).values();
+    const queue = all.filter((rent) => rent.month === month);
     const lane = async () => {
-      for (const rent of queue) await deliver(rent, await member.signAs(number++, rent));
+      while (queue.length > 0) {
+        const rents = queue.splice(0, ACTIONS_PER_EXCHANGE);
+        const actions = await Promise.all(rents.map((rent) => member.signAs(number++, rent)));
+        const answers = await member.client.submitAll(actions, { ...trying, patienceMillis: Infinity });
+        await Promise.all(answers.map((answer, at) => take(rents[at] as Collection, actions[at] as Action, answer)));
+      }
     };
-    await Promise.all(Array.from({ length: MAX_IN_FLIGHT }, lane));
+    await Promise.all(Array.from({ length: EXCHANGES }, lane));
   }
 }

@@ -1,8 +1,5 @@
 package coop.tidewater.cli;
 
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
@@ -19,6 +16,8 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
@@ -120,14 +119,18 @@ record RentCollection(Acting acting, List<String> payers) {
             session.read(new Query.OfAccount(signer));
             long asOfMillis = session.lastReadMillis();
             Dues all = session.duesOf(signer);
-            var named = new LinkedHashSet<>(payers.stream().map(acting.wallet()::account).toList());
+            var named = new LinkedHashSet<>(
+                    payers.stream().map(acting.wallet()::account).toList());
             if (named.isEmpty()) {
                 dues.addAll(all.owedTo());
-            } else if (named.size() > FEW && !Version1Forms.isInVersion1(session.client().verifier())) {
+            } else if (named.size() > FEW
+                    && !Version1Forms.isInVersion1(session.client().verifier())) {
                 var listed = new HashSet<>(all.tenants().keySet());
- listed.retainAll(named);
- named.removeAll(listed);
-                all.owedTo().stream().filter(due -> listed.contains(due.debtor())).forEach(dues::add);
+                listed.retainAll(named);
+                named.removeAll(listed);
+                all.owedTo().stream()
+                        .filter(due -> listed.contains(due.debtor()))
+                        .forEach(dues::add);
             }
             for (long payer : named) {
                 dues.addAll(payer == signer ? all.owedBy() : all.with(payer).owedTo());

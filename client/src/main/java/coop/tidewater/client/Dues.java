@@ -40,9 +40,9 @@ public final class Dues {
     private static final int FEW_ENTRIES = 32;
 
     /** Or a tenant who changed a mandate in every block would hold the list up. Theirs may then show a month that has just been paid. */
- private static final int MAX_READINGS = 4;
+    private static final int MAX_READINGS = 4;
 
- public interface Reader {
+    public interface Reader {
         <T> Reading<T> read(Query<T> query);
     }
 
@@ -143,7 +143,7 @@ public final class Dues {
         var all = new TreeMap<ClaimKey, Due>();
         Map<Long, List<Tenancy>> rents = readRents.get();
         Predicate<Long> isWanted = _ -> true;
- for (int reading = 1; ; reading++) {
+        for (int reading = 1; ; reading++) {
             Map<Long, List<Tenancy>> before = rents;
             SortedMap<ClaimKey, Due> dues = read(sort, before, month);
             Map<Long, List<Tenancy>> after = reading == MAX_READINGS ? before : readRents.get();

@@ -1,7 +1,5 @@
 package coop.tidewater.cli.demo;
 
-import java.util.function.Consumer;
-
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.LedgerClient;
@@ -34,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -90,7 +89,8 @@ public final class DemoNetwork {
     }
 
     /** @param crowd adds to the usual members */
-    public List<NodeFolder> found(Ports ports, Optional<Address> archive, Unit unit, Consumer<Founding> crowd) throws IOException {
+    public List<NodeFolder> found(Ports ports, Optional<Address> archive, Unit unit, Consumer<Founding> crowd)
+            throws IOException {
         List<NodeKeys> keys =
                 Stream.generate(NodeKeys::generate).limit(ports.count()).toList();
         var seats = new ArrayList<Seat>();
@@ -122,7 +122,8 @@ public final class DemoNetwork {
         return settings;
     }
 
-    private Genesis foundState(Roster roster, Optional<Address> archive, Unit unit, Consumer<Founding> crowd) throws IOException {
+    private Genesis foundState(Roster roster, Optional<Address> archive, Unit unit, Consumer<Founding> crowd)
+            throws IOException {
         try (Founding founding =
                 Founding.inFolder(folder.foundingState(), System.currentTimeMillis() + clockOffset.toMillis())) {
             founding.setUnit(unit);
@@ -145,7 +146,7 @@ public final class DemoNetwork {
                         Archives.NONE.requiring(1).with(new Archives.Archive(account, "http://" + archive.get())));
             }
             crowd.accept(founding);
- return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
+            return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
         }
     }
 
