@@ -12,9 +12,9 @@ One of each, on four busy cores, with `event-millis = 150`. The real ones were m
 | Four real nodes. One member kept 600 requests on their way for 40 s, a fifth of them repeats, and a node was wiped | All 24 checks held. The member had 24,292 settled. Another's median wait went from 0.76 to 0.98 s. That is far below the ration, and the pages were in memory, so a cold disk is still untried |
 | The ledger's tests of random and hostile actions, payments and snapshots, with waves of random lengths, and every changed record decoded again and compared | They passed. A replay cuts its waves elsewhere, so a record that its encoding changes would fork the state |
 
-## Found by reading, and not mended
+## Found by reading
 
-None was reproduced.
+[750](750-what-the-review-of-the-shards-left.md) has what became of these.
 
 - A seat keeps its shards of a period that never seals, with any text that is erased later. That can follow a vote to release, or an import that fails.
 - A read error that passes counts as damage. If the repair then fails too, `Mender` writes zeros over the part. That costs one seat its shards of it until the next repair. Since reproduced and mended: [740](740-a-read-error-cost-a-seat-its-shards.md).

@@ -149,6 +149,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [655](655-a-review-of-shards-and-state.md) A review of the shards and the state
 - [656](656-one-removal-too-many.md) One removal too many lost all released history
 - [740](740-a-read-error-cost-a-seat-its-shards.md) A read error that passed cost a seat its shards
+- [750](750-what-the-review-of-the-shards-left.md) Erased texts in a period that never seals, and what else that review had left
 - [history-1](history-1-shards-over-a-thin-link.md) Open: shards come too slowly over a thin link
 - [697](697-one-block-a-round-trip.md) Old ledgers fetched one block a round trip from the only sound one
 - [700](700-pruning-overtook-the-repair-of-shards.md) Pruning overtook the repair of shards

@@ -53,6 +53,10 @@ record Metrics(PrometheusRegistry registry) {
                 "Periods that too few seats hold yet",
                 () -> history.health().unsealed());
         gauge(
+                "commons_history_unimported",
+                "Of those, the ones that still rest on version 1's archives. NaN until the node has looked",
+                () -> history.health().isKnown() ? history.health().unimported() : Double.NaN);
+        gauge(
                 "commons_history_lacking",
                 "Sealed periods of which this node lacks its shards",
                 () -> history.health().lacking());

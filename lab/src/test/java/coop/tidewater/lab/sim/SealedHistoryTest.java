@@ -115,6 +115,39 @@ class SealedHistoryTest {
         network.requireNothingLost();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasedTextLeavesTheShardsOfAPeriodThatNeverSeals(boolean isLetGo) {
+        var network = new ShardedNetwork(4, 1, Ledger.KEEP_ALL_HISTORY);
+        network.dropsHolds = true;
+        IntStream.range(0, 6).forEach(_ -> network.act(50));
+        network.run(10_000);
+        if (isLetGo) {
+            network.vote(Change.ReleaseHistory.in(network.ledger().committee()));
+            network.nowMillis += 2 * 3_600_000;
+            network.run(1_000);
+            assertThat(network.periods().get(0).open()).isEmpty();
+        }
+        Set<String> withTheText = postFiles(network);
+        assertThat(network.isInTheClearOnAnyShard(POST)).isTrue();
+
+        network.erase(POST);
+        network.run(15_000);
+
+        assertThat(network.periods().get(0).seal()).isEmpty();
+        assertThat(network.isInTheClearOnAnyShard(POST)).isFalse();
+        assertThat(network.peers.values().stream().flatMap(peer -> peer.shards.names().stream()))
+                .as("parity")
+                .doesNotContainAnyElementsOf(withTheText);
+    }
+
+    private static Set<String> postFiles(ShardedNetwork network) {
+        String part = firstPeriods(network, Section.Kind.POSTS).nameOf(0).toString();
+        return network.peers.get(0).shards.names().stream()
+                .filter(name -> name.endsWith(part))
+                .collect(Collectors.toSet());
+    }
+
     private static Section firstPeriods(ShardedNetwork network, Section.Kind kind) {
         return new ShardShelf(network.peers.get(0).shards)
                 .headsOf(0)
@@ -224,6 +257,20 @@ class SealedHistoryTest {
         network.run(10_000);
         assertThat(network.periods().get(0).seal().orElseThrow().height()).isEqualTo(sealedHeight);
         assertThat(network.periods().get(0).open()).isEmpty();
+    }
+
+    @Test
+    void aSeatThatIsCutOffWhileItRepairsDoubtsNothing() {
+        ShardedNetwork network = withHistory(4, 0);
+        ShardedNetwork.Peer alone = network.peers.get(3);
+        network.replaceDisk(alone);
+        network.peers.headMap(3).values().forEach(peer -> peer.isSilent = true);
+        for (int ticks = 0; ticks < 600; ticks++) {
+            network.nowMillis += Reconciler.TICK_MILLIS;
+            alone.reconciler.tick(true, false);
+        }
+        assertThat(network.happened).contains(HistoryEffects.Happening.FAILING);
+        assertThat(network.said).noneMatch(hold -> hold.claim().equals(Hold.Claim.DOUBT));
     }
 
     @Test

@@ -222,6 +222,11 @@ public record Period(Span span, Optional<Seal> seal, Optional<Edition> open, lon
         return dueMillis != NOT_DUE && dueMillis <= timeMillis;
     }
 
+    /** It has never been sealed, and after a vote to release nobody tries any more. */
+    public boolean isLetGo() {
+        return seal.isEmpty() && open.isEmpty() && failures > 0 && dueMillis == NOT_DUE;
+    }
+
     public Period dueAt(long timeMillis) {
         return new Period(span, seal, open, timeMillis, failures);
     }

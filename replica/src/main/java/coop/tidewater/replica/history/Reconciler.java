@@ -24,6 +24,7 @@ import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.history.Sealing;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
 import java.io.UncheckedIOException;
@@ -69,14 +70,19 @@ public final class Reconciler {
 
     /** The work on one period. */
     private static final class Task {
-        /** The height of the edition or the seal that it is for. */
-        long height;
+        /** The height of the edition or the seal that it is for, or 0 if the period has neither. */
+        long height = -1;
 
         boolean isBusy;
         boolean isDone;
         boolean hasLackedShards;
         Optional<Hold.Claim> claim = Optional.empty();
         int failures;
+
+        /** Those before which the ledger had moved on. The others may only show that this seat is cut off. */
+        int failuresInTouch;
+
+        long failedHeight;
         long madeMillis;
         long retryMillis;
         long sayMillis;
@@ -216,7 +222,7 @@ public final class Reconciler {
                 .ifPresent(seal -> shelf.head(next, seal.digest())
                         .ifPresent(head -> audit.sample(head.contents(), seal.holders())));
         if (sealing.imports().next() == sealing.imports().end()
-                && tasks.keySet().stream()
+                && sealing.open().stream()
                         .map(periods::get)
                         .noneMatch(period ->
                                 period.seal().isEmpty() && period.span().beginsWithin(state.released()))) {
@@ -238,11 +244,13 @@ public final class Reconciler {
             task.height = height;
             task.madeMillis = clock.nowMillis();
             tasks.put(number, task);
+            dropErasedIfUnsealed(number);
         }
         if (task.isDone && period.open().isPresent()) {
             followTheLead(period.open().get(), task);
         }
         if (height == 0) {
+            survey.passOver(number);
             tasks.remove(number);
         } else if (!task.isDone && clock.nowMillis() >= task.retryMillis) {
             begin(number, period, task);
@@ -390,10 +398,13 @@ public final class Reconciler {
                     String.valueOf(cause.getMessage()));
         }
         task.hasLackedShards = cause instanceof ShardsLackingException;
+        task.failuresInTouch += state.certified().height() > task.failedHeight ? 1 : 0;
+        task.failedHeight = state.certified().height();
         if (task.failures >= FAILURES_UNTIL_TOLD
                 && period.seal().isPresent()
                 && cause instanceof ShardsLackingException lacking) {
-            if (!period.seal().get().doubters().contains(self)) {
+            if ((lacking.haveAllAnswered() || task.failuresInTouch >= FAILURES_UNTIL_TOLD)
+                    && !period.seal().get().doubters().contains(self)) {
                 effects.say(new Hold(self, number, 0, Hold.Claim.DOUBT));
             }
             if (lacking.haveAllAnswered()) {
@@ -419,6 +430,24 @@ public final class Reconciler {
                                     || (head.getValue().stamp().branch()
                                                     < committee.branch().number()
                                             && !seal.isOlderThanARescueOf(committee))));
+            shelf.keepOnly(number, heads);
+        }
+    }
+
+    /**
+     * A period may never seal, and then no seal takes the old editions away. One with a text that the open edition leaves out cannot be
+     * that edition or any later one, so it goes, and with it the parts that never got their head.
+     */
+    private void dropErasedIfUnsealed(long number) {
+        // The erasures are read first, so that none which comes in between is taken for an early one.
+        long[] erased = state.erasedIn(state.periods().get(number).span()).toArray();
+        Period period = state.periods().get(number);
+        Ranges late = period.open().map(Period.Edition::lateErasures).orElse(Ranges.NONE);
+        Ranges blanked = Ranges.of(LongStream.of(erased).filter(post -> !late.contains(post)));
+        if (period.seal().isEmpty() && !blanked.isEmpty()) {
+            SortedMap<Hash, ShardShelf.Head> heads = shelf.headsOf(number);
+            heads.values()
+                    .removeIf(head -> !blanked.stream().allMatch(head.contents().blanked()::contains));
             shelf.keepOnly(number, heads);
         }
     }

@@ -32,6 +32,7 @@ final class ShelfSurvey {
     private final BitSet unsettled = new BitSet();
     private final BitSet lacking = new BitSet();
     private final BitSet lost = new BitSet();
+    private final BitSet unimported = new BitSet();
 
     /** Those that were sealed before it began. A slow seat is always a little behind with the later ones. */
     private final BitSet old = new BitSet();
@@ -90,10 +91,17 @@ final class ShelfSurvey {
         var ofFolder = new HashMap<Integer, Long>();
         var sound = new HashMap<Ranges, Integer>();
         for (int number = (int) next; number < Math.min(count, next + ShardShelf.PERIODS_PER_FOLDER); number++) {
-            Period.Seal seal = periods.get(number).seal().orElse(null);
+            Period period = periods.get(number);
+            Period.Seal seal = period.seal().orElse(null);
+            unimported.set(
+                    number,
+                    seal == null
+                            && !period.isLetGo()
+                            && number < periods.sealing().imports().end());
             Set<Hash> editions = stored.getOrDefault((long) number, Set.of());
             if (seal == null) {
-                unsettled.clear(number);
+                // An edition that was given up may have left a text behind that is erased by now.
+                unsettled.set(number, period.failures() > 0);
                 continue;
             }
             old.set(number, seal.height() <= beganHeight);
@@ -133,6 +141,11 @@ final class ShelfSurvey {
         lost.clear((int) period);
     }
 
+    /** Until it is looked at again. */
+    void passOver(long period) {
+        unsettled.clear((int) period);
+    }
+
     void settled(long period) {
         unsettled.clear((int) period);
         seen.set((int) period);
@@ -151,6 +164,7 @@ final class ShelfSurvey {
                                 .filter(_ -> !awaited.isEmpty())
                         : HistoryHealth.UNKNOWN.awaited(),
                 count - byMargin.values().stream().mapToLong(Long::longValue).sum(),
+                unimported.cardinality(),
                 lacking.cardinality(),
                 lost.cardinality(),
                 failing,
