@@ -116,7 +116,7 @@ class LargeTreesTest {
             assertThat(wanted).isNotEmpty();
             for (PieceId id : wanted) {
                 assertThat(ledger.take(id, donor.piece(id).orElseThrow())).isEqualTo(Delivery.KEPT);
-                pages += id.treePages().size();
+                pages += id.wanted().size();
             }
         }
         return pages;

@@ -178,7 +178,8 @@ class OldPostsTest {
         assertThat(fetch(ledger, donor, shortfall.urgent())).isLessThan(10_000);
         follow(ledger, donor, 11);
         fetch(ledger, donor, shortfall.pieces());
-        fetch(ledger, donor, ledger.takeShortfall().pieces());
+        assertThat(fetch(ledger, donor, ledger.takeShortfall().pieces())).isBetween(70_000, 80_000);
+        assertThat(fetch(ledger, donor, ledger.takeShortfall().pieces())).isBetween(40_000, 50_000);
         post.run();
         follow(ledger, donor, 12);
 

@@ -1,11 +1,12 @@
 package coop.tidewater.node;
 
+import coop.tidewater.protocol.history.Sealing;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.TokenBucket;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Shares a part of one core among the threads that code history: little at the peak, when coding may wait, and more afterwards. */
+/** Shares a part of one core among the threads that code history. At the peak new history waits, and repairs get little. */
 final class CodingPace {
     private static final int PEAK_POSITIONS_PER_SECOND = 25_000;
     private static final double PEAK_SHARE = 0.08;
@@ -15,12 +16,16 @@ final class CodingPace {
     private static final long NAP_NANOS = 20_000_000;
     private static final int RATE_MILLIS = 2_000;
 
+    /** A stall in the peak is the worst moment to begin. */
+    private static final int CALM_AFTER_MILLIS = 30_000;
+
     private final Clock clock;
     private final Platform platform;
     private static final ThreadLocal<Long> CHARGED_NANOS = ThreadLocal.withInitial(() -> 0L);
     private final TokenBucket nanos = new TokenBucket();
     private double share = CALM_SHARE;
-    private long lastPosition;
+    private long lastPosition = Long.MAX_VALUE;
+private long calmMillis = Long.MIN_VALUE;
     private long lastMillis;
 
     CodingPace(Platform platform) {
@@ -28,13 +33,19 @@ final class CodingPace {
         this.clock = platform.clock();
     }
 
-    synchronized void reached(long position) {
+    /** Whether new history may wait. It does so for {@link Sealing#MAX_OPEN} periods at most: some 6 GB at 300 seats. */
+    synchronized boolean mayWait(long position, int openPeriods) {
         long millis = clock.nowMillis() - lastMillis;
         if (millis >= RATE_MILLIS) {
-            share = (position - lastPosition) * 1000 / millis > PEAK_POSITIONS_PER_SECOND ? PEAK_SHARE : CALM_SHARE;
-            lastPosition = position;
             lastMillis += millis;
+            if (position - lastPosition > millis * PEAK_POSITIONS_PER_SECOND / 1000) {
+                calmMillis = lastMillis + CALM_AFTER_MILLIS;
+            }
+            lastPosition = position;
         }
+        boolean mayWait = clock.nowMillis() < calmMillis && openPeriods < Sealing.MAX_OPEN;
+        share = mayWait ? PEAK_SHARE : CALM_SHARE;
+        return mayWait;
     }
 
     /** Charges this thread's time since its last call, and waits until all is paid for. */

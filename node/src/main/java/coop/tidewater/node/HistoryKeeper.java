@@ -104,7 +104,7 @@ final class HistoryKeeper implements HistoryEffects {
         boolean isFillingIn = replica.isFillingIn();
         own.execute(() -> {
             try {
-                pace.reached(state.certified().position());
+                reconciler.putOffCoding(isCurrent && mayCodingWait());
                 HistoryHealth now = reconciler.tick(isCurrent, isFillingIn);
                 if (!health.failingSeats().containsAll(now.failingSeats())) {
                     LOG.log(INFO, "the seats " + now.failingSeats() + " do not give their shards of history just now");
@@ -115,6 +115,14 @@ final class HistoryKeeper implements HistoryEffects {
                 tickMillis = clock.nowMillis() + Reconciler.TICK_MILLIS;
             }
         });
+    }
+
+    private boolean mayCodingWait() {
+        try {
+            return pace.mayWait(state.certified().position(), state.periods().sealing().open().size());
+        } catch (NotHeldException beingRestored) {
+            return false;
+        }
     }
 
     HistoryHealth health() {

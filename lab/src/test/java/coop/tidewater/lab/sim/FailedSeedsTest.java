@@ -71,7 +71,6 @@ class FailedSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "history-1: shards come too slowly over a thin link", withExceptions = AssertionError.class)
     void seed8111414BlocksWaitBehindLongChunksOnThinLinks() {
         passesWithHardships(8_111_414, "1.682 s to 2.328 s");
     }
@@ -148,12 +147,9 @@ class FailedSeedsTest {
         passes(RandomPlan.of(73_002_524, Edition.NEWEST), "8.465 s to 9.229 s");
     }
 
-    /** About one seed in six misses the deadline, and which do changes with the code. So it goes on until one has. */
+    /** About one seed in six missed the deadline, and which did changed with the code. */
     @Test
     @Tag("long")
-    @ExpectedToFail(
-            value = "history-15: a page of long texts comes from one peer, and is begun anew after each snapshot",
-            withExceptions = AssertionError.class)
     void andUnderOtherSeedsTheirTextsComeInTime() {
         Plan plan = RandomPlan.of(73_002_524, Edition.NEWEST);
         for (long seed = 1; seed <= 64; seed++) {

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.replica.history.Reconciler;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -271,6 +273,23 @@ class SealedHistoryTest {
         }
         assertThat(network.happened).contains(HistoryEffects.Happening.FAILING);
         assertThat(network.said).noneMatch(hold -> hold.claim().equals(Hold.Claim.DOUBT));
+    }
+
+    @Test
+    void whileNewHistoryWaitsErasuresAndRepairsGoOn() {
+        ShardedNetwork network = withHistory(4, 0);
+        network.replaceDisk(network.peers.get(3));
+        network.peers.values().forEach(peer -> peer.reconciler.putOffCoding(true));
+        long next = network.periods().sealing().periods();
+
+        network.erase(POST);
+        network.run(30_000);
+
+        assertThat(network.periods().get(next).seal()).isEmpty();
+        assertThat(network.peers.get(3).health.lacking()).isZero();
+        assertThat(network.isOnAnyShard(POST)).isFalse();
+        network.peers.values().forEach(peer -> peer.reconciler.putOffCoding(false));
+        network.settle();
     }
 
     @Test

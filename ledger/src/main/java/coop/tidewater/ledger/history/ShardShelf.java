@@ -75,6 +75,10 @@ public final class ShardShelf {
         return editions;
     }
 
+    public boolean canReadHeadsOf(long period) {
+        return editionsNear(period).getOrDefault(period, Set.of()).stream().allMatch(digest -> head(period, digest).isPresent());
+    }
+
     /** Those that can be read. */
     public SortedMap<Hash, Head> headsOf(long period) {
         var found = new TreeMap<Hash, Head>();

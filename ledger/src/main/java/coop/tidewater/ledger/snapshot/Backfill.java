@@ -1,5 +1,10 @@
 package coop.tidewater.ledger.snapshot;
 
+import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Collections;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.ledger.state.State;
@@ -32,10 +37,20 @@ public final class Backfill {
     /** So many bytes of texts hold up the records no longer than a second question would. */
     private static final int SHORT_TEXTS_BYTES = 32 << 10;
 
+    /** An answer ends with the text that reaches this. A thin link carries that before the next peer is asked, and it is kept at once. */
+    private static final int FULL_ANSWER_BYTES = 64 << 10;
+
+    /** On full links each peer can spare only a little, so a page of long texts comes from several. */
+    private static final int MAX_QUESTIONS_PER_PAGE = 4;
+
     private final State state;
     private final WriteBehind disk;
     private final MissingPages missing;
-    private final NavigableMap<Long, PieceId> asked = new TreeMap<>();
+    private final NavigableMap<Long, List<PieceId>> asked = new TreeMap<>();
+
+    /** Those of them that ask for what a full answer left out, and are in no shortfall yet. */
+    private final List<PieceId> rests = new ArrayList<>();
+
     private boolean isAfresh = true;
 
     public Backfill(State state, WriteBehind disk) {
@@ -44,16 +59,27 @@ public final class Backfill {
         this.missing = state.posts().missing();
     }
 
-    /** What a peer sends of a page. */
+    /** What a peer sends of a page. Blocks wait for a question that names no text, so it gets the texts only if they are short. */
     public static byte[] answerTo(PieceId id, WholePage page) {
-        boolean sendsAll = id.isForRecords()
-                && page.posts().stream().mapToInt(whole -> whole.body().length).sum() <= SHORT_TEXTS_BYTES;
-        return new WholePage(page.posts().stream()
-                        .map(whole -> sendsAll || whole.number() % Post.PER_PAGE >= id.firstText()
-                                ? whole
-                                : new WholePost(whole.number(), whole.post(), new byte[0]))
-                        .toList())
-                .bytes();
+        if (id.wanted().isEmpty() && page.posts().stream().mapToInt(whole -> whole.body().length).sum() <= SHORT_TEXTS_BYTES) {
+            return page.bytes();
+        }
+        var sent = new ArrayList<WholePost>();
+        int bytes = 0;
+        for (WholePost whole : page.posts()) {
+            sent.add(bytes < FULL_ANSWER_BYTES && wants(id, whole) ? whole : new WholePost(whole.number(), whole.post(), new byte[0]));
+            bytes += sent.getLast().body().length;
+        }
+        return new WholePage(sent).bytes();
+    }
+
+    private static boolean wants(PieceId id, WholePost whole) {
+        return Collections.binarySearch(id.wanted(), whole.number() % Post.PER_PAGE) >= 0;
+    }
+
+    /** Only then may it leave out a wanted text that is not erased. */
+    private static boolean isFull(PieceId id, WholePage answer) {
+        return answer.posts().stream().filter(whole -> wants(id, whole)).mapToInt(whole -> whole.body().length).sum() >= FULL_ANSWER_BYTES;
     }
 
     private long firstPage() {
@@ -70,12 +96,14 @@ public final class Backfill {
         long firstPage = firstPage();
         if (!asked.headMap(firstPage).isEmpty()) {
             asked.clear();
+rests.clear();
             isAfresh = true;
         }
         List<PieceId> urgent = missing.takeAwaited().stream()
-                .map(page -> asked.computeIfAbsent(page, this::idOf))
+                .map(page -> ask(page))
                 .toList();
-        var pieces = new ArrayList<PieceId>();
+        var pieces = new ArrayList<>(rests);
+rests.clear();
         long next = Long.MAX_VALUE;
         while (asked.size() < MAX_PAGES_ASKED) {
             Optional<Long> sought = missing.takeSought();
@@ -87,12 +115,16 @@ public final class Backfill {
             }
             long page = sought.orElse(next);
             if (page >= firstPage && missing.contains(page) && !asked.containsKey(page)) {
-                pieces.add(asked.computeIfAbsent(page, this::idOf));
+                pieces.add(ask(page));
             }
         }
         var shortfall = new Shortfall(isAfresh, urgent, pieces, missing.countFrom(firstPage));
         isAfresh = false;
         return shortfall;
+    }
+
+    private PieceId ask(long page) {
+        return asked.computeIfAbsent(page, _ -> new ArrayList<>(List.of(idOf(page)))).getFirst();
     }
 
     /**
@@ -101,7 +133,8 @@ public final class Backfill {
      * @throws MalformedException if the bytes are no page at all
      */
     public Delivery take(PieceId id, byte[] bytes) {
-        if (!id.equals(asked.get(id.number()))) {
+        List<PieceId> questions = asked.get(id.number());
+if (questions == null || !questions.contains(id)) {
             return Delivery.SURPLUS;
         }
         WholePage page = WholePage.fromBytes(id.number(), bytes);
@@ -114,20 +147,34 @@ public final class Backfill {
         page.posts().stream()
                 .filter(whole -> !whole.isErased() && !erasures.has(whole.number()))
                 .forEach(whole -> bodies.add(whole.number(), whole.body()));
-        List<Run> brought = List.of(bodies.build());
-        OptionalLong lacking = LongStream.range(firstPost, firstPost + sizeOf(id.number()))
-                .filter(post -> !erasures.has(post)
-                        && Run.find(brought, post)
-                                .or(() -> disk.get(Table.POST_BODIES, post))
-                                .isEmpty())
-                .findFirst();
+        Run brought = bodies.build();
+        Set<Long> lacking = lackingTexts(id.number(), place -> place >= id.offset() || page.posts().get((int) place).isErased())
+                .boxed()
+                .collect(Collectors.toSet());
         boolean bringsRecords = missing.lacksRecords(id.number());
-        save(id.number(), bringsRecords ? Optional.of(page) : Optional.empty(), brought.getFirst(), lacking.isEmpty());
-        if (!bringsRecords && lacking.orElse(Long.MAX_VALUE) < firstPost + id.offset()) {
+        save(id.number(), bringsRecords ? Optional.of(page) : Optional.empty(), brought, lacking.isEmpty());
+        List<Long> left = id.wanted().stream().filter(lacking::contains).toList();
+        if (!bringsRecords && !left.isEmpty() && !isFull(id, page)) {
             return Delivery.STRIPPED;
         }
-        asked.remove(id.number());
+        questions.remove(id);
+        askForTheRest(id, left, questions);
+        if (questions.isEmpty()) {
+            asked.remove(id.number());
+        }
         return Delivery.KEPT;
+    }
+
+    private void askForTheRest(PieceId answered, List<Long> left, List<PieceId> questions) {
+        int perAnswer = Math.max(1, answered.wanted().size() - left.size());
+        int parts = Math.clamp(left.size() / perAnswer, 1, MAX_QUESTIONS_PER_PAGE - questions.size());
+        left.stream()
+                .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(left.size(), parts))))
+                .map(some -> new PieceId(answered.kind(), answered.number(), answered.root(), answered.offset(), some, 0))
+                .forEach(rest -> {
+                    questions.add(rest);
+                    rests.add(rest);
+                });
     }
 
     private void save(long number, Optional<WholePage> records, Run bodies, boolean isWhole) {
@@ -150,21 +197,17 @@ public final class Backfill {
 
     private PieceId idOf(long page) {
         int size = sizeOf(page);
-        int firstText = missing.lacksRecords(page) ? (size < Post.PER_PAGE ? size : 0) : firstLackingText(page);
-        return new PieceId(
-                PieceId.Kind.POSTS, page, state.posts().certifiedTree().leaf(page), size, firstText);
+        // The page that is not full holds up the blocks, so its records come first.
+        LongStream wanted = missing.lacksRecords(page) ? LongStream.range(0, size < Post.PER_PAGE ? 0 : size) : lackingTexts(page, _ -> true);
+        return new PieceId(PieceId.Kind.POSTS, page, state.posts().certifiedTree().leaf(page), size, wanted.boxed().toList(), 0);
     }
 
-    /** Its place in the page; or the last, if all that it lacked have been erased. */
-    private int firstLackingText(long page) {
+    /** Their places in the page. */
+    private LongStream lackingTexts(long page, LongPredicate among) {
         long firstPost = page * Post.PER_PAGE;
         Erasures erasures = state.certifiedPosts().erasuresOf(firstPost);
-        int last = sizeOf(page) - 1;
-        return IntStream.range(0, last)
-                .filter(place -> !erasures.has(firstPost + place)
-                        && disk.get(Table.POST_BODIES, firstPost + place).isEmpty())
-                .findFirst()
-                .orElse(last);
+        return LongStream.range(0, sizeOf(page)).filter(among)
+                .filter(place -> !erasures.has(firstPost + place) && disk.get(Table.POST_BODIES, firstPost + place).isEmpty());
     }
 
     private int sizeOf(long page) {

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.snapshot;
 
+import java.util.BitSet;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -16,12 +17,11 @@ import java.util.stream.Gatherers;
  * peer can serve it from any of its snapshots in which that place has not changed.
  *
  * @param offset how many of the piece's records to leave out, since they came in earlier {@linkplain Chunk chunks}
- * @param firstText for posts: the texts before this one are to be left out, since they are held
- * @param treePages the keys of those that are wanted, ascending
+ * @param wanted ascending: the keys of the trees' pages, or the places of the posts whose texts the node lacks
  * @param firstMissed for accounts: the height after the state that the node holds, if it wants a {@link ChunkPatch}; or 0
  */
 public record PieceId(
-        Kind kind, long number, Hash root, int offset, int firstText, List<Long> treePages, long firstMissed) {
+        Kind kind, long number, Hash root, int offset, List<Long> wanted, long firstMissed) {
     static final int MAX_TREE_PAGES = 256;
 
     /** So many pages last for three thousand years, and the records of so many pieces can be counted in a long. */
@@ -64,24 +64,15 @@ public record PieceId(
     }
 
     public PieceId(Kind kind, long number, Hash root, int offset) {
-        this(kind, number, root, offset, 0);
-    }
-
-    public PieceId(Kind kind, long number, Hash root, int offset, int firstText) {
-        this(kind, number, root, offset, firstText, List.of(), 0);
+        this(kind, number, root, offset, List.of(), 0);
     }
 
     static PieceId ofTreePages(Hash stateRoot, List<Long> keys) {
-        return new PieceId(Kind.TREE_PAGES, 0, stateRoot, 0, 0, keys, 0);
-    }
-
-    /** Whether it names no text. Blocks wait for those posts' records, so the texts come with them only if they are short. */
-    public boolean isForRecords() {
-        return firstText > 0 && firstText == offset;
+        return new PieceId(Kind.TREE_PAGES, 0, stateRoot, 0, keys, 0);
     }
 
     PieceId missing(long firstHeight) {
-        return new PieceId(kind, number, root, offset, firstText, treePages, firstHeight);
+        return new PieceId(kind, number, root, offset, wanted, firstHeight);
     }
 
     PieceId at(int otherOffset) {
@@ -99,9 +90,15 @@ public record PieceId(
         }
         long number = decodeNumber(in);
         Hash root = Hash.decode(in);
-        int both = in.varint(HotTable.PIECE_RECORDS * (kind == Kind.POSTS ? Post.PER_PAGE : 1) - 1);
-        var id = new PieceId(kind, number, root, both % HotTable.PIECE_RECORDS, both / HotTable.PIECE_RECORDS);
+        int offset = in.varint(HotTable.PIECE_RECORDS - 1);
+        var id = new PieceId(kind, number, root, offset, kind == Kind.POSTS ? decodePlaces(in) : List.of(), 0);
         return kind == Kind.ACCOUNTS ? id.missing(in.varint()) : id;
+    }
+
+    private static List<Long> decodePlaces(Decoder in) {
+        byte[] bits = in.bytes(Post.PER_PAGE / Byte.SIZE);
+        MalformedException.require(bits.length == 0 || bits[bits.length - 1] != 0, "a set of texts ends in a zero");
+        return BitSet.valueOf(bits).stream().asLongStream().boxed().toList();
     }
 
     private static List<Long> decodeKeys(Decoder in) {
@@ -122,14 +119,19 @@ public record PieceId(
     public void encode(Encoder out) {
         if (kind == Kind.TREE_PAGES) {
             root.encode(out.choice(kind));
-            out.varint(treePages.size());
-            for (int i = 0; i < treePages.size(); i++) {
-                out.varint(treePages.get(i) - (i == 0 ? 0 : treePages.get(i - 1)));
+            out.varint(wanted.size());
+            for (int i = 0; i < wanted.size(); i++) {
+                out.varint(wanted.get(i) - (i == 0 ? 0 : wanted.get(i - 1)));
             }
             return;
         }
         root.encode(out.choice(kind).varint(number));
-        out.varint(offset + (long) HotTable.PIECE_RECORDS * firstText);
+        out.varint(offset);
+        if (kind == Kind.POSTS) {
+            var places = new BitSet();
+            wanted.forEach(place -> places.set(place.intValue()));
+            out.bytes(places.toByteArray());
+        }
         if (kind == Kind.ACCOUNTS) {
             out.varint(firstMissed);
         }

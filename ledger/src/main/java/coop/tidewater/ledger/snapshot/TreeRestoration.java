@@ -44,9 +44,9 @@ final class TreeRestoration {
     /** A donor's answer: the first of those pages, up to the one with which they fill a chunk. */
     static Optional<byte[]> read(Store.View snapshot, PieceId id) {
         var out = new Encoder();
-        for (int i = 0; i < id.treePages().size() && out.size() < Chunk.FULL_BYTES; i++) {
+        for (int i = 0; i < id.wanted().size() && out.size() < Chunk.FULL_BYTES; i++) {
             Optional<byte[]> page =
-                    snapshot.get(Table.TREE_PAGES, id.treePages().get(i));
+                    snapshot.get(Table.TREE_PAGES, id.wanted().get(i));
             if (page.isEmpty()) {
                 return page;
             }

@@ -65,6 +65,9 @@ public final class Reconciler {
     /** Readers that are a moment behind still find the edition before. */
     private static final int GRACE_MILLIS = 2_000;
 
+    /** An edition whose head cannot be read may be one to keep. But it may hold an erased text, so it goes after this. */
+    private static final int UNREADABLE_PATIENCE_MILLIS = 600_000;
+
     /** The ledger's disk must not fill up because the shards' disk is full, or a period is lost. */
     private static final long MAX_PRUNING_PAUSE_MILLIS = 3_600_000;
 
@@ -110,6 +113,7 @@ public final class Reconciler {
     private long scrubMillis;
     private int lastPagesLacking;
     private long textsMovedMillis;
+private boolean putsOffCoding;
     private long lastSoundMillis;
 
     public Reconciler(
@@ -173,6 +177,11 @@ public final class Reconciler {
             lastSoundMillis = clock.nowMillis();
         }
         state.pausePruning(mayNeedWholeCopy && clock.nowMillis() - lastSoundMillis < MAX_PRUNING_PAUSE_MILLIS);
+    }
+
+    /** While so, it begins no period that has never been sealed. Repairs and erasures go on. */
+    public void putOffCoding(boolean isPutOff) {
+        putsOffCoding = isPutOff;
     }
 
     private HistoryHealth reconcile(Periods periods, boolean isFillingIn) {
@@ -252,7 +261,7 @@ public final class Reconciler {
         if (height == 0) {
             survey.passOver(number);
             tasks.remove(number);
-        } else if (!task.isDone && clock.nowMillis() >= task.retryMillis) {
+        } else if (!task.isDone && clock.nowMillis() >= task.retryMillis && !(putsOffCoding && period.seal().isEmpty())) {
             begin(number, period, task);
         }
         boolean isHeard = task.claim.isEmpty() || isHeard(period, task.claim.get());
@@ -260,11 +269,16 @@ public final class Reconciler {
             task.sayMillis = clock.nowMillis() + STALL_MILLIS;
             effects.say(new Hold(self, number, height, task.claim.get()));
         }
-        if (task.isDone && isHeard && period.open().isEmpty() && clock.nowMillis() >= task.madeMillis + GRACE_MILLIS) {
+        if (task.isDone && isHeard && period.open().isEmpty() && hasWaitedToDrop(number, task)) {
             dropOtherEditions(number, period.seal().orElseThrow());
             survey.settled(number);
             tasks.remove(number);
         }
+    }
+
+    private boolean hasWaitedToDrop(long number, Task task) {
+        long waitedMillis = clock.nowMillis() - task.madeMillis;
+        return waitedMillis >= UNREADABLE_PATIENCE_MILLIS || (waitedMillis >= GRACE_MILLIS && shelf.canReadHeadsOf(number));
     }
 
     /** Seats that coded from different sources must come together, or none of their claims may reach a supermajority. */

@@ -3,7 +3,6 @@ package coop.tidewater.replica.peers;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
-import static coop.tidewater.replica.Tuning.SLOW_PAGES_SHARE;
 
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
@@ -27,8 +26,6 @@ public final class SendQueue {
         BLOCKS,
         CHUNKS,
         PAGES,
-        /** It gets only a little of what is spare. */
-        SLOW_PAGES,
         SKIPPED_BLOCKS,
         CHAINS,
         CELLS,
@@ -52,7 +49,6 @@ public final class SendQueue {
     private final Rate urgentBytes = new Rate();
     private final Rate clientBytes = new Rate();
     private final TokenBucket spareBytes = new TokenBucket();
-    private final TokenBucket slowBytes = new TokenBucket();
     private final List<LaneQueue> queues =
             Stream.generate(LaneQueue::new).limit(Lane.values().length).toList();
 
@@ -183,18 +179,13 @@ public final class SendQueue {
             }
             sendNext(next);
         }
-        return waitingBytes(Lane.SLOW_PAGES) > 0 ? clock.nowMillis() + BURST_MILLIS : Long.MAX_VALUE;
-    }
-
-    private boolean isHeldBack(LaneQueue queue) {
-        return queue.equals(queueOf(Lane.SLOW_PAGES))
-                && slowBytes.refill(clock.nowMillis(), SLOW_PAGES_SHARE * spareBytesPerSecond(), 0) < 0;
+        return Long.MAX_VALUE;
     }
 
     private @Nullable LaneQueue nextLane() {
         LaneQueue next = null;
         for (LaneQueue queue : queues) {
-            if (queue.bytes > 0 && !isHeldBack(queue) && (next == null || queue.sentBytes < next.sentBytes)) {
+            if (queue.bytes > 0  && (next == null || queue.sentBytes < next.sentBytes)) {
                 next = queue;
             }
         }
@@ -208,7 +199,6 @@ public final class SendQueue {
         queue.bytes -= bytes;
         queue.sentBytes += bytes;
         spareBytes.spend(bytes);
-        slowBytes.spend(queue.equals(queueOf(Lane.SLOW_PAGES)) ? bytes : 0);
         effects.send(next.peer, next.message);
     }
 

@@ -92,9 +92,14 @@ public final class ChunkFetcher {
         }
     }
 
-    /** A ledger that is slow to check chunks is not given ever more. */
-    public void tick() {
+    /**
+     * A ledger that is slow to check chunks is not given ever more.
+     *
+     * @param isFarBehind if so, the blocks need all that the peers can spare, and only the posts that they wait for are fetched
+     */
+    public void tick(boolean isFarBehind) {
         while (!unasked.isEmpty()
+                && !(isFarBehind && unasked.getFirst().kind() == PieceId.Kind.POSTS && !urgent.contains(unasked.getFirst()))
                 && underWay.size() < DOWNLOADS_UNDER_WAY
                 && downloader.wantIfRoom(new Message.AskPiece(unasked.getFirst()))) {
             underWay.add(unasked.removeFirst());

@@ -128,6 +128,22 @@ public final class Downloader {
         }
     }
 
+    /** Whether nothing is wanted here, and gossip leaves some of the link. */
+    boolean leavesRoom() {
+        return isIdle() && balance() > 0 && !peers.link().isCongested();
+    }
+
+    /** So many bytes are about to come for a repair. They hold up no download that is under way. */
+    void leave(long bytes) {
+        if (isIdle()) {
+            yieldTo(bytes);
+        }
+    }
+
+    private boolean isIdle() {
+        return lines.values().stream().allMatch(line -> line.fetcher.size() == 0);
+    }
+
     private double balance() {
         double perSecond = (BUSY_LINK_SHARE + MIN_SPARE_SHARE) * peers.link().configuredBytesPerSecond();
         return downlink.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000);

@@ -52,7 +52,9 @@ public final class Gatherer implements Seats {
     private static final int REBUILD_MILLIS = 4 * STALL_MILLIS;
 
     private static final int PASSED_OVER_MILLIS = 10_000;
-    private static final double REPAIR_SHARE_OF_LINK = 0.2;
+    
+/** Repairs always get this, and besides whatever all other traffic leaves of the link. */
+private static final double REPAIR_SHARE_OF_LINK = 0.2;
 
     private final class Call {
         final Peer peer;
@@ -177,6 +179,7 @@ public final class Gatherer implements Seats {
     private record Repair(long bytes, Runnable begin) {}
 
     private final Peers peers;
+private final Downloader downloader;
     private final Clock clock;
     private final Counters counters;
 
@@ -189,7 +192,8 @@ public final class Gatherer implements Seats {
     private final TokenBucket repairBytes = new TokenBucket();
     private long lookMillis;
 
-    public Gatherer(Peers peers, Clock clock, Counters counters) {
+    public Gatherer(Peers peers, Downloader downloader, Clock clock, Counters counters) {
+this.downloader = downloader;
         this.peers = peers;
         this.clock = clock;
         this.counters = counters;
@@ -302,10 +306,14 @@ public final class Gatherer implements Seats {
 
     private void beginRepairs() {
         double perSecond = REPAIR_SHARE_OF_LINK * peers.link().configuredBytesPerSecond();
-        while (!repairs.isEmpty()
-                && repairBytes.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000) >= 0) {
+        while (!repairs.isEmpty()) {
+            boolean hasItsShare = repairBytes.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000) >= 0;
+            if (!hasItsShare && !downloader.leavesRoom()) {
+                return;
+            }
             Repair next = repairs.remove();
-            repairBytes.spend(next.bytes);
+            repairBytes.spend(hasItsShare ? next.bytes : 0);
+            downloader.leave(next.bytes);
             next.begin.run();
         }
     }

@@ -72,11 +72,6 @@ public final class SyncServer {
     private final SendQueue sendQueue;
     private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
 
-    /** By peer, when it was last given a page, and when its link last broke just after one. */
-    private final Map<Integer, Long> pageMillis = new HashMap<>();
-
-    private final Map<Integer, Long> brokenMillis = new HashMap<>();
-
     public SyncServer(Effects effects, SendQueue sendQueue, Clock clock) {
         this.clock = clock;
         this.effects = effects;
@@ -94,23 +89,10 @@ public final class SyncServer {
         };
     }
 
-    /**
-     * A page can fill the queue of a link that is thinner than this node was told, before any echo shows that. The link then closes,
-     * and would again at every try. Such a peer gets its pages slowly, in a lane of their own, so that a liar slows nobody else's.
-     */
-    private Line lineOf(int peer, Message.Request request) {
-        boolean isSlow = laneOf(request) == Lane.PAGES && isWithin(brokenMillis.get(peer), NEEDED_MILLIS);
-        return lines.computeIfAbsent(isSlow ? Lane.SLOW_PAGES : laneOf(request), Line::new);
-    }
-
-    private boolean isWithin(@Nullable Long sinceMillis, int millis) {
-        return sinceMillis != null && clock.nowMillis() - sinceMillis < millis;
-    }
-
     /** Behind a thin link a peer would be sent ever more that it has since had from others, so what it has given up on is dropped. */
     public void receive(int peer, Message.Request request) {
         Map<Message.Request, Long> waiting =
-                lineOf(peer, request).turns.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
+                lines.computeIfAbsent(laneOf(request), Line::new).turns.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
         waiting.values().removeIf(askedMillis -> clock.nowMillis() - askedMillis > STALL_MILLIS);
         if (waiting.size() < 2 * DOWNLOADS_PER_PEER) {
             waiting.put(request, clock.nowMillis());
@@ -119,9 +101,7 @@ public final class SyncServer {
 
     public void disconnected(int peer) {
         lines.values().forEach(line -> line.turns.remove(peer));
-        if (isWithin(pageMillis.remove(peer), STALL_MILLIS)) {
-            brokenMillis.put(peer, clock.nowMillis());
-        }
+        
     }
 
     public void served(int peer, List<Message.Slice> answer) {
@@ -135,9 +115,7 @@ public final class SyncServer {
             line.levelMillis = Math.max(line.levelMillis, line.spentMillis.getOrDefault(peer, 0L));
             line.spentMillis.put(peer, line.levelMillis + clock.nowMillis() - line.beganMillis);
         }
-        if (laneOf(read.request) == Lane.PAGES) {
-            pageMillis.put(peer, clock.nowMillis());
-        }
+        
         answer.forEach(slice -> sendQueue.sendLater(line.lane, peer, slice));
     }
 

@@ -47,24 +47,6 @@ class SyncServerTest {
         assertThat(heightsRead).containsExactly(1L, 4L);
     }
 
-    @Test
-    void aPeerWhoseLinkBrokeAfterAPageGetsTheNextSlowly() {
-        var donor = new SyncServer(node.effects, node.sendQueue, node);
-        var request = new Message.AskPiece(new PieceId(PieceId.Kind.POSTS, 0, Hash.ZERO, 0, 0, List.of(), 0));
-        IntConsumer answerWith = bytes -> {
-            donor.receive(PEER, request);
-            donor.tick();
-            donor.served(PEER, Message.Slice.of(request, new byte[bytes]));
-        };
-        answerWith.accept(1);
-        assertThat(node.sendQueue.waitingBytes(SendQueue.Lane.SLOW_PAGES)).isZero();
-
-        donor.disconnected(PEER);
-        answerWith.accept(1 << 20);
-
-        assertThat(node.sendQueue.waitingBytes(SendQueue.Lane.SLOW_PAGES)).isPositive();
-    }
-
     /** Or a crowd that makes each turn long would keep a peer from ever having one. */
     @Test
     void itsLastRequestsAreAnsweredHoweverLate() {
