@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import coop.tidewater.replica.host.Signer;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.NodeConfig;
@@ -40,6 +41,11 @@ public interface Platform {
     /** Batches are gathered and timed by the machine's own clock. */
     default Ed25519Verifier newVerifier() {
         return Ed25519Verifier.ONE_BY_ONE;
+    }
+
+    /** Nodes that share a process may share what they know of signatures. */
+    default Signer signerFrom(Signer withTheKeys) {
+        return withTheKeys;
     }
 
     int logSegmentBytes();

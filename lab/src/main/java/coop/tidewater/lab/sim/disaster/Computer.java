@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.disaster;
 
+import coop.tidewater.replica.host.Signer;
 import coop.tidewater.lab.sim.files.Volume;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.Ledger;
@@ -250,6 +251,11 @@ final class Computer implements Platform, Clock {
     @Override
     public RandomGenerator random() {
         return random;
+    }
+
+    @Override
+    public Signer signerFrom(Signer withTheKeys) {
+        return federation.signatures().around(withTheKeys, Federation.seatOf(id).blockKey());
     }
 
     @Override

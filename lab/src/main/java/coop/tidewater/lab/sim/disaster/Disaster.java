@@ -107,6 +107,29 @@ public final class Disaster {
             }
         }
         bringBackTheLate();
+        if (random.nextInt(3) == 0) {
+            rescueWithoutAFollower();
+        }
+    }
+
+    /**
+     * It comes back higher than the rescued network. A log that is ahead of the ledger would keep it quiet anyway, and so would a seat without a
+     * log. It has neither, so only its epoch tells it that its blocks were given up.
+     */
+    private void rescueWithoutAFollower() throws IOException {
+        Computer follower = federation.addComputer();
+        mishaps.backUp(follower);
+follower.start(false);
+        cutOffTheKeeper();
+        mayNeedARescue = true;
+        federation.pass(random.nextLong(8_000, 16_000));
+        follower.stop(false);
+mishaps.inflict(Loss.LOG_DELETED, follower);
+        late.add(follower);
+        story.count("followers_left_behind", "node " + follower);
+        strike(federation.computers().subList(0, follower.id()), () -> Loss.DATA_DELETED, 0);
+        recover();
+        bringBackTheLate();
     }
 
     private void live() throws IOException {

@@ -54,7 +54,8 @@ final class Federation implements AutoCloseable {
     private final Story story;
     private final HistoryMonitor monitor;
     private final MemoryStore foundingState = new MemoryStore();
-    private final Genesis genesis;
+    private final KnownSignatures signatures = new KnownSignatures();
+private final Genesis genesis;
     private final Map<String, String> settings;
     private final List<Computer> computers = new ArrayList<>();
     private final Set<Computer> cutOff = new HashSet<>();
@@ -245,7 +246,11 @@ final class Federation implements AutoCloseable {
         return foundingState;
     }
 
-    Genesis genesis() {
+    KnownSignatures signatures() {
+return signatures;
+}
+
+Genesis genesis() {
         return genesis;
     }
 

@@ -211,7 +211,7 @@ public final class Caller implements Asker {
     @Override
     public void readFromArchives(Ticket ticket) {
         door.thread.post(() -> {
-            if (lanes.waitingFor(DoorPool.ARCHIVES) < MAX_WAITING_FOR_ARCHIVES) {
+            if (lanes.waitingFor(DoorPool.forOld(ticket.request())) < MAX_WAITING_FOR_ARCHIVES) {
                 lanes.addForArchives(ticket);
             } else {
                 ticket.answer(ticket.request() instanceof Request.Submit ? Reads.SKIPPED : SHED);

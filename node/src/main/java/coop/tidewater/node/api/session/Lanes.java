@@ -45,7 +45,7 @@ final class Lanes {
     }
 
     void addForArchives(Ticket ticket) {
-        laneOf(new Key(DoorPool.ARCHIVES, ticket.mayBeLong())).add(ticket);
+        laneOf(new Key(DoorPool.forOld(ticket.request()), ticket.mayBeLong())).add(ticket);
     }
 
     private Lane laneOf(Key key) {
@@ -95,7 +95,11 @@ final class Lanes {
                 source.home.sawWaitAtTheDoor(entry.lane.waitedMillis());
             }
             if (hasRoomForLongAnswers || key.pool == DoorPool.INTAKE || !key.givesWay) {
-                entry.lane.askForTurns(key.pool == DoorPool.ARCHIVES ? ARCHIVE_TURNS_AT_ONCE : 1);
+                entry.lane.askForTurns(switch (key.pool) {
+case ARCHIVES -> ARCHIVE_TURNS_AT_ONCE;
+case OLD_POSTS -> ClientDoor.OLD_POSTS_AT_ONCE / 2;
+case INTAKE, READERS, DOWNLOADS -> 1;
+});
             }
         }
     }
