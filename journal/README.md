@@ -150,7 +150,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [656](656-one-removal-too-many.md) One removal too many lost all released history
 - [740](740-a-read-error-cost-a-seat-its-shards.md) A read error that passed cost a seat its shards
 - [750](750-what-the-review-of-the-shards-left.md) Erased texts in a period that never seals, and what else that review had left
-- [history-1](history-1-shards-over-a-thin-link.md) Open: shards come too slowly over a thin link
+- [history-1](history-1-shards-over-a-thin-link.md) Shards came too slowly over a thin link
+- [752](752-coding-waits-at-the-peak.md) Coding waits at the peak
+- [753](753-why-the-protocols-for-gaps-stay.md) Why the protocols for gaps and the archiver stay
 - [697](697-one-block-a-round-trip.md) Old ledgers fetched one block a round trip from the only sound one
 - [700](700-pruning-overtook-the-repair-of-shards.md) Pruning overtook the repair of shards
 
@@ -264,6 +266,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [751](751-one-lifecycle.md) One lifecycle, and nodes that said `serving` while 200 blocks behind
 - [698](698-more-traffic-on-a-weak-uplink.md) More traffic in `weak-uplink`. Open
 - [699](699-planted-bugs-that-survived.md) Planted bugs that survived the new order
+- [754](754-a-second-reading-and-cheaper-disasters.md) A second reading of the late changes to tests, and cheaper disasters
 - [691](691-version-2-on-three-hundred-real-nodes.md) Version 2 on three hundred real nodes
 
 ## Other checks

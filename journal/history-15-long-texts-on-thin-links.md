@@ -8,7 +8,17 @@ In the three runs that were traced it then lacked only the texts of one page. No
 **Cause.** In those traces the flood's backlog is still being ordered 75 s after the healing, and fills the links. The node falls behind again, and takes five snapshots, the last at 88 to 108 s. Each makes it ask for its pages anew,
 and an answer to an earlier question is dropped, even if it is whole. What is then left is a page of 1.3 to 1.5 MB. It comes in one answer from one peer, at some 30 KB a second. The other two send the same page beside it, since a peer is waited for only 5 s.
 
-**Fix.** None was built. A page's texts would have to be asked for in parts, from several peers, and kept part by part. That changes the peers' messages, and the rule by which a peer that withholds a text is told from one that lacks it, on which no text being lost rests.
-To wait longer for a peer that keeps sending would let a liar hold a page back.
+**What was built.** It helps, and does not mend it. All figures are simulated, on that plan.
+
+| Step, each on top of the last | Misses the two minutes, of the seeds 101 to 124 |
+|---|---|
+| A question names the texts that are lacking. An answer ends at 64 KiB of them, and is kept at once. Only a full answer may leave one out, so a peer that withholds is still told apart | 5 |
+| What a full answer left out is asked of up to four peers at once | 5. Of the seeds 201 to 224, 8, where the old code missed 9 |
+| While the node is far behind, it fetches only the posts that its blocks wait for | 1 |
+
+The first guess, that the long answers were the cause, was mostly wrong. The node took six snapshots in a row because no block had come for 3 s, while pages took half of what its peers could spare.
+Of the test's own 64 seeds, which were not looked at before, three still wait for posts and one for the coding of history. Two honest peers spare some 20 KB a second together, and the flood writes more than that for 100 s.
+
+With no answer over 100 KB, the lane of slow pages went: [699](699-planted-bugs-that-survived.md) had found that no scenario needs it. The tests of pages that overflow a link's queue pass without it.
 
 **Test.** `FailedSeedsTest.andUnderOtherSeedsTheirTextsComeInTime`, which is expected to fail.

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 
 /** What came of running test classes of one module in a process of their own. */
 record TestRun(boolean passed, String log) {
-    private static final int MAX_MINUTES = 50;
+    private static final int MAX_MINUTES = 30;
     private static final long HEAP_BYTES = 2L << 30;
     private static final Pattern FAILED_TEST =
             Pattern.compile("MethodSource \\[className = '[\\w.]*?(\\w+)', methodName = '(\\w+)'");

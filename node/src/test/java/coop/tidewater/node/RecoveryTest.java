@@ -180,6 +180,31 @@ class RecoveryTest {
         assertAnArchiveFillsFrom(3, Segment.BLOCKS);
     }
 
+    @Test
+    @Tag("long")
+    void norIsItBackUntilItHasItsShards() throws Exception {
+        network.start(0, 1, 2);
+        network.wipe(3);
+        do {
+            payFor(Segment.BLOCKS);
+        } while (network.insist(0, node -> node.answer(new Query.OfGovernance(), 0)).join().open(new Query.OfGovernance()).orElseThrow().archives().released().height() == 0);
+        var getsShards = new AtomicBoolean();
+        startInProcess(3, altering("send", arguments -> {
+            if (arguments[1] instanceof Message.AskHistory && !getsShards.get()) {
+                arguments[1] = new Message.Echo(0, 0);
+            }
+        }));
+
+        await(() -> inProcess.status().isServing() && inProcess.status().reason().contains("periods of history"));
+        payThrough(3);
+        assertThatThrownBy(() -> network.pageOf(3, "/ready")).hasMessageContaining("503");
+        assertThat(network.pageOf(3, "/metrics")).contains("commons_phase{phase=\"serving\"} 0", "commons_back 0");
+
+        getsShards.set(true);
+        awaitBack(3);
+        assertAnArchiveFillsFrom(3, Segment.BLOCKS);
+    }
+
     private void assertAnArchiveFillsFrom(int id, long height) {
         try (var client = LedgerClient.of(
                 network.genesis.hash(),

@@ -24,6 +24,11 @@ class ReadGateTest {
         assertThat(opensIfThePeersAreIn(new EpochId(1, Hash.ZERO))).isFalse();
     }
 
+    @Test
+    void norInAnotherOfTheSameNumber() {
+        assertThat(opensIfThePeersAreIn(new EpochId(0, Hash.of(new byte[] {1})))).isFalse();
+    }
+
     private boolean opensIfThePeersAreIn(EpochId epoch) {
         for (int peer = 1; peer < 4; peer++) {
             node.peers.get(peer).claims(epoch, false, Message.Witness.YES);
