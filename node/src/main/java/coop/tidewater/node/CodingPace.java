@@ -25,7 +25,7 @@ final class CodingPace {
     private final TokenBucket nanos = new TokenBucket();
     private double share = CALM_SHARE;
     private long lastPosition = Long.MAX_VALUE;
-private long calmMillis = Long.MIN_VALUE;
+    private long calmMillis = Long.MIN_VALUE;
     private long lastMillis;
 
     CodingPace(Platform platform) {

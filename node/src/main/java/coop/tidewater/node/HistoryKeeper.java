@@ -119,7 +119,9 @@ final class HistoryKeeper implements HistoryEffects {
 
     private boolean mayCodingWait() {
         try {
-            return pace.mayWait(state.certified().position(), state.periods().sealing().open().size());
+            return pace.mayWait(
+                    state.certified().position(),
+                    state.periods().sealing().open().size());
         } catch (NotHeldException beingRestored) {
             return false;
         }

@@ -1,12 +1,12 @@
 package coop.tidewater.node;
 
-import coop.tidewater.replica.host.Signer;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Signer;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;

@@ -187,7 +187,14 @@ class RecoveryTest {
         network.wipe(3);
         do {
             payFor(Segment.BLOCKS);
-        } while (network.insist(0, node -> node.answer(new Query.OfGovernance(), 0)).join().open(new Query.OfGovernance()).orElseThrow().archives().released().height() == 0);
+        } while (network.insist(0, node -> node.answer(new Query.OfGovernance(), 0))
+                        .join()
+                        .open(new Query.OfGovernance())
+                        .orElseThrow()
+                        .archives()
+                        .released()
+                        .height()
+                == 0);
         var getsShards = new AtomicBoolean();
         startInProcess(3, altering("send", arguments -> {
             if (arguments[1] instanceof Message.AskHistory && !getsShards.get()) {
@@ -195,7 +202,8 @@ class RecoveryTest {
             }
         }));
 
-        await(() -> inProcess.status().isServing() && inProcess.status().reason().contains("periods of history"));
+        await(() ->
+                inProcess.status().isServing() && inProcess.status().reason().contains("periods of history"));
         payThrough(3);
         assertThatThrownBy(() -> network.pageOf(3, "/ready")).hasMessageContaining("503");
         assertThat(network.pageOf(3, "/metrics")).contains("commons_phase{phase=\"serving\"} 0", "commons_back 0");

@@ -150,8 +150,10 @@ class FailedSeedsTest {
     /** About one seed in twenty misses the deadline, and which do changes with the code. So it goes on until one has. */
     @Test
     @Tag("long")
-    @ExpectedToFail(value = "history-15: full links leave too little for long texts", withExceptions = AssertionError.class)
-void andUnderOtherSeedsTheirTextsComeInTime() {
+    @ExpectedToFail(
+            value = "history-15: full links leave too little for long texts",
+            withExceptions = AssertionError.class)
+    void andUnderOtherSeedsTheirTextsComeInTime() {
         Plan plan = RandomPlan.of(73_002_524, Edition.NEWEST);
         for (long seed = 1; seed <= 64; seed++) {
             var again = new Plan(

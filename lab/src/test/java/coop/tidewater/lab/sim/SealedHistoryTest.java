@@ -1,7 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.replica.history.Reconciler;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,12 +23,14 @@ import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.replica.history.HistoryEffects;
+import coop.tidewater.replica.history.Reconciler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

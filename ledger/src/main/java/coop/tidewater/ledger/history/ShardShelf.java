@@ -76,7 +76,8 @@ public final class ShardShelf {
     }
 
     public boolean canReadHeadsOf(long period) {
-        return editionsNear(period).getOrDefault(period, Set.of()).stream().allMatch(digest -> head(period, digest).isPresent());
+        return editionsNear(period).getOrDefault(period, Set.of()).stream()
+                .allMatch(digest -> head(period, digest).isPresent());
     }
 
     /** Those that can be read. */

@@ -1,10 +1,5 @@
 package coop.tidewater.ledger.snapshot;
 
-import java.util.function.LongPredicate;
-import java.util.stream.Gatherers;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Collections;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.state.PostPage;
 import coop.tidewater.ledger.state.State;
@@ -17,12 +12,15 @@ import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
 /**
@@ -61,13 +59,17 @@ public final class Backfill {
 
     /** What a peer sends of a page. Blocks wait for a question that names no text, so it gets the texts only if they are short. */
     public static byte[] answerTo(PieceId id, WholePage page) {
-        if (id.wanted().isEmpty() && page.posts().stream().mapToInt(whole -> whole.body().length).sum() <= SHORT_TEXTS_BYTES) {
+        if (id.wanted().isEmpty()
+                && page.posts().stream().mapToInt(whole -> whole.body().length).sum() <= SHORT_TEXTS_BYTES) {
             return page.bytes();
         }
         var sent = new ArrayList<WholePost>();
         int bytes = 0;
         for (WholePost whole : page.posts()) {
-            sent.add(bytes < FULL_ANSWER_BYTES && wants(id, whole) ? whole : new WholePost(whole.number(), whole.post(), new byte[0]));
+            sent.add(
+                    bytes < FULL_ANSWER_BYTES && wants(id, whole)
+                            ? whole
+                            : new WholePost(whole.number(), whole.post(), new byte[0]));
             bytes += sent.getLast().body().length;
         }
         return new WholePage(sent).bytes();
@@ -79,7 +81,11 @@ public final class Backfill {
 
     /** Only then may it leave out a wanted text that is not erased. */
     private static boolean isFull(PieceId id, WholePage answer) {
-        return answer.posts().stream().filter(whole -> wants(id, whole)).mapToInt(whole -> whole.body().length).sum() >= FULL_ANSWER_BYTES;
+        return answer.posts().stream()
+                        .filter(whole -> wants(id, whole))
+                        .mapToInt(whole -> whole.body().length)
+                        .sum()
+                >= FULL_ANSWER_BYTES;
     }
 
     private long firstPage() {
@@ -96,14 +102,13 @@ public final class Backfill {
         long firstPage = firstPage();
         if (!asked.headMap(firstPage).isEmpty()) {
             asked.clear();
-rests.clear();
+            rests.clear();
             isAfresh = true;
         }
-        List<PieceId> urgent = missing.takeAwaited().stream()
-                .map(page -> ask(page))
-                .toList();
+        List<PieceId> urgent =
+                missing.takeAwaited().stream().map(page -> ask(page)).toList();
         var pieces = new ArrayList<>(rests);
-rests.clear();
+        rests.clear();
         long next = Long.MAX_VALUE;
         while (asked.size() < MAX_PAGES_ASKED) {
             Optional<Long> sought = missing.takeSought();
@@ -124,7 +129,8 @@ rests.clear();
     }
 
     private PieceId ask(long page) {
-        return asked.computeIfAbsent(page, _ -> new ArrayList<>(List.of(idOf(page)))).getFirst();
+        return asked.computeIfAbsent(page, _ -> new ArrayList<>(List.of(idOf(page))))
+                .getFirst();
     }
 
     /**
@@ -134,7 +140,7 @@ rests.clear();
      */
     public Delivery take(PieceId id, byte[] bytes) {
         List<PieceId> questions = asked.get(id.number());
-if (questions == null || !questions.contains(id)) {
+        if (questions == null || !questions.contains(id)) {
             return Delivery.SURPLUS;
         }
         WholePage page = WholePage.fromBytes(id.number(), bytes);
@@ -148,7 +154,10 @@ if (questions == null || !questions.contains(id)) {
                 .filter(whole -> !whole.isErased() && !erasures.has(whole.number()))
                 .forEach(whole -> bodies.add(whole.number(), whole.body()));
         Run brought = bodies.build();
-        Set<Long> lacking = lackingTexts(id.number(), place -> place >= id.offset() || page.posts().get((int) place).isErased())
+        Set<Long> lacking = lackingTexts(
+                        id.number(),
+                        place -> place >= id.offset()
+                                || page.posts().get((int) place).isErased())
                 .boxed()
                 .collect(Collectors.toSet());
         boolean bringsRecords = missing.lacksRecords(id.number());
@@ -170,7 +179,8 @@ if (questions == null || !questions.contains(id)) {
         int parts = Math.clamp(left.size() / perAnswer, 1, MAX_QUESTIONS_PER_PAGE - questions.size());
         left.stream()
                 .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(left.size(), parts))))
-                .map(some -> new PieceId(answered.kind(), answered.number(), answered.root(), answered.offset(), some, 0))
+                .map(some ->
+                        new PieceId(answered.kind(), answered.number(), answered.root(), answered.offset(), some, 0))
                 .forEach(rest -> {
                     questions.add(rest);
                     rests.add(rest);
@@ -198,16 +208,26 @@ if (questions == null || !questions.contains(id)) {
     private PieceId idOf(long page) {
         int size = sizeOf(page);
         // The page that is not full holds up the blocks, so its records come first.
-        LongStream wanted = missing.lacksRecords(page) ? LongStream.range(0, size < Post.PER_PAGE ? 0 : size) : lackingTexts(page, _ -> true);
-        return new PieceId(PieceId.Kind.POSTS, page, state.posts().certifiedTree().leaf(page), size, wanted.boxed().toList(), 0);
+        LongStream wanted = missing.lacksRecords(page)
+                ? LongStream.range(0, size < Post.PER_PAGE ? 0 : size)
+                : lackingTexts(page, _ -> true);
+        return new PieceId(
+                PieceId.Kind.POSTS,
+                page,
+                state.posts().certifiedTree().leaf(page),
+                size,
+                wanted.boxed().toList(),
+                0);
     }
 
     /** Their places in the page. */
     private LongStream lackingTexts(long page, LongPredicate among) {
         long firstPost = page * Post.PER_PAGE;
         Erasures erasures = state.certifiedPosts().erasuresOf(firstPost);
-        return LongStream.range(0, sizeOf(page)).filter(among)
-                .filter(place -> !erasures.has(firstPost + place) && disk.get(Table.POST_BODIES, firstPost + place).isEmpty());
+        return LongStream.range(0, sizeOf(page))
+                .filter(among)
+                .filter(place -> !erasures.has(firstPost + place)
+                        && disk.get(Table.POST_BODIES, firstPost + place).isEmpty());
     }
 
     private int sizeOf(long page) {

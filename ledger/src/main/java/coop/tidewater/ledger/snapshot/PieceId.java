@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.snapshot;
 
-import java.util.BitSet;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -8,6 +7,7 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
@@ -20,8 +20,7 @@ import java.util.stream.Gatherers;
  * @param wanted ascending: the keys of the trees' pages, or the places of the posts whose texts the node lacks
  * @param firstMissed for accounts: the height after the state that the node holds, if it wants a {@link ChunkPatch}; or 0
  */
-public record PieceId(
-        Kind kind, long number, Hash root, int offset, List<Long> wanted, long firstMissed) {
+public record PieceId(Kind kind, long number, Hash root, int offset, List<Long> wanted, long firstMissed) {
     static final int MAX_TREE_PAGES = 256;
 
     /** So many pages last for three thousand years, and the records of so many pieces can be counted in a long. */

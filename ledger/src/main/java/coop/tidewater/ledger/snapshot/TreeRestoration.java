@@ -45,8 +45,7 @@ final class TreeRestoration {
     static Optional<byte[]> read(Store.View snapshot, PieceId id) {
         var out = new Encoder();
         for (int i = 0; i < id.wanted().size() && out.size() < Chunk.FULL_BYTES; i++) {
-            Optional<byte[]> page =
-                    snapshot.get(Table.TREE_PAGES, id.wanted().get(i));
+            Optional<byte[]> page = snapshot.get(Table.TREE_PAGES, id.wanted().get(i));
             if (page.isEmpty()) {
                 return page;
             }

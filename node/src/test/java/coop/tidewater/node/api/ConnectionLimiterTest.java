@@ -34,6 +34,7 @@ class ConnectionLimiterTest {
                     Runnable::run,
                     Runnable::run,
                     Runnable::run,
+                    Runnable::run,
                     1,
                     Ed25519Verifier.ONE_BY_ONE),
             _ -> ArchiveSource.NONE,

@@ -113,7 +113,7 @@ public final class Reconciler {
     private long scrubMillis;
     private int lastPagesLacking;
     private long textsMovedMillis;
-private boolean putsOffCoding;
+    private boolean putsOffCoding;
     private long lastSoundMillis;
 
     public Reconciler(
@@ -261,7 +261,9 @@ private boolean putsOffCoding;
         if (height == 0) {
             survey.passOver(number);
             tasks.remove(number);
-        } else if (!task.isDone && clock.nowMillis() >= task.retryMillis && !(putsOffCoding && period.seal().isEmpty())) {
+        } else if (!task.isDone
+                && clock.nowMillis() >= task.retryMillis
+                && !(putsOffCoding && period.seal().isEmpty())) {
             begin(number, period, task);
         }
         boolean isHeard = task.claim.isEmpty() || isHeard(period, task.claim.get());
@@ -278,7 +280,8 @@ private boolean putsOffCoding;
 
     private boolean hasWaitedToDrop(long number, Task task) {
         long waitedMillis = clock.nowMillis() - task.madeMillis;
-        return waitedMillis >= UNREADABLE_PATIENCE_MILLIS || (waitedMillis >= GRACE_MILLIS && shelf.canReadHeadsOf(number));
+        return waitedMillis >= UNREADABLE_PATIENCE_MILLIS
+                || (waitedMillis >= GRACE_MILLIS && shelf.canReadHeadsOf(number));
     }
 
     /** Seats that coded from different sources must come together, or none of their claims may reach a supermajority. */

@@ -185,7 +185,7 @@ public final class SendQueue {
     private @Nullable LaneQueue nextLane() {
         LaneQueue next = null;
         for (LaneQueue queue : queues) {
-            if (queue.bytes > 0  && (next == null || queue.sentBytes < next.sentBytes)) {
+            if (queue.bytes > 0 && (next == null || queue.sentBytes < next.sentBytes)) {
                 next = queue;
             }
         }

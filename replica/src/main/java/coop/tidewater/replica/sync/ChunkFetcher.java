@@ -99,7 +99,9 @@ public final class ChunkFetcher {
      */
     public void tick(boolean isFarBehind) {
         while (!unasked.isEmpty()
-                && !(isFarBehind && unasked.getFirst().kind() == PieceId.Kind.POSTS && !urgent.contains(unasked.getFirst()))
+                && !(isFarBehind
+                        && unasked.getFirst().kind() == PieceId.Kind.POSTS
+                        && !urgent.contains(unasked.getFirst()))
                 && underWay.size() < DOWNLOADS_UNDER_WAY
                 && downloader.wantIfRoom(new Message.AskPiece(unasked.getFirst()))) {
             underWay.add(unasked.removeFirst());

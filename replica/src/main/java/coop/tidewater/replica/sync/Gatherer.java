@@ -52,9 +52,9 @@ public final class Gatherer implements Seats {
     private static final int REBUILD_MILLIS = 4 * STALL_MILLIS;
 
     private static final int PASSED_OVER_MILLIS = 10_000;
-    
-/** Repairs always get this, and besides whatever all other traffic leaves of the link. */
-private static final double REPAIR_SHARE_OF_LINK = 0.2;
+
+    /** Repairs always get this, and besides whatever all other traffic leaves of the link. */
+    private static final double REPAIR_SHARE_OF_LINK = 0.2;
 
     private final class Call {
         final Peer peer;
@@ -179,7 +179,7 @@ private static final double REPAIR_SHARE_OF_LINK = 0.2;
     private record Repair(long bytes, Runnable begin) {}
 
     private final Peers peers;
-private final Downloader downloader;
+    private final Downloader downloader;
     private final Clock clock;
     private final Counters counters;
 
@@ -193,7 +193,7 @@ private final Downloader downloader;
     private long lookMillis;
 
     public Gatherer(Peers peers, Downloader downloader, Clock clock, Counters counters) {
-this.downloader = downloader;
+        this.downloader = downloader;
         this.peers = peers;
         this.clock = clock;
         this.counters = counters;
@@ -307,7 +307,8 @@ this.downloader = downloader;
     private void beginRepairs() {
         double perSecond = REPAIR_SHARE_OF_LINK * peers.link().configuredBytesPerSecond();
         while (!repairs.isEmpty()) {
-            boolean hasItsShare = repairBytes.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000) >= 0;
+            boolean hasItsShare =
+                    repairBytes.refill(clock.nowMillis(), perSecond, perSecond * SWEEP_MILLIS / 1000) >= 0;
             if (!hasItsShare && !downloader.leavesRoom()) {
                 return;
             }

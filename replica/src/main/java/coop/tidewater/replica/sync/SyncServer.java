@@ -1,7 +1,6 @@
 package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.DOWNLOADS_PER_PEER;
-import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
 import coop.tidewater.ledger.history.ShardQuestion;
@@ -91,8 +90,9 @@ public final class SyncServer {
 
     /** Behind a thin link a peer would be sent ever more that it has since had from others, so what it has given up on is dropped. */
     public void receive(int peer, Message.Request request) {
-        Map<Message.Request, Long> waiting =
-                lines.computeIfAbsent(laneOf(request), Line::new).turns.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
+        Map<Message.Request, Long> waiting = lines.computeIfAbsent(laneOf(request), Line::new)
+                .turns
+                .computeIfAbsent(peer, _ -> new LinkedHashMap<>());
         waiting.values().removeIf(askedMillis -> clock.nowMillis() - askedMillis > STALL_MILLIS);
         if (waiting.size() < 2 * DOWNLOADS_PER_PEER) {
             waiting.put(request, clock.nowMillis());
@@ -101,7 +101,6 @@ public final class SyncServer {
 
     public void disconnected(int peer) {
         lines.values().forEach(line -> line.turns.remove(peer));
-        
     }
 
     public void served(int peer, List<Message.Slice> answer) {
@@ -115,7 +114,7 @@ public final class SyncServer {
             line.levelMillis = Math.max(line.levelMillis, line.spentMillis.getOrDefault(peer, 0L));
             line.spentMillis.put(peer, line.levelMillis + clock.nowMillis() - line.beganMillis);
         }
-        
+
         answer.forEach(slice -> sendQueue.sendLater(line.lane, peer, slice));
     }
 

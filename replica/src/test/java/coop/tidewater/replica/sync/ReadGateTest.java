@@ -26,7 +26,8 @@ class ReadGateTest {
 
     @Test
     void norInAnotherOfTheSameNumber() {
-        assertThat(opensIfThePeersAreIn(new EpochId(0, Hash.of(new byte[] {1})))).isFalse();
+        assertThat(opensIfThePeersAreIn(new EpochId(0, Hash.of(new byte[] {1}))))
+                .isFalse();
     }
 
     private boolean opensIfThePeersAreIn(EpochId epoch) {

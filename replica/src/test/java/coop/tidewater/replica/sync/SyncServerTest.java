@@ -2,17 +2,13 @@ package coop.tidewater.replica.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
-import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.wire.Message;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim.disaster;
 
-import coop.tidewater.replica.host.Signer;
 import coop.tidewater.lab.sim.files.Volume;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.Ledger;
@@ -21,6 +20,7 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Signer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;

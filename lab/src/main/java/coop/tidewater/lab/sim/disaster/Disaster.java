@@ -119,12 +119,12 @@ public final class Disaster {
     private void rescueWithoutAFollower() throws IOException {
         Computer follower = federation.addComputer();
         mishaps.backUp(follower);
-follower.start(false);
+        follower.start(false);
         cutOffTheKeeper();
         mayNeedARescue = true;
         federation.pass(random.nextLong(8_000, 16_000));
         follower.stop(false);
-mishaps.inflict(Loss.LOG_DELETED, follower);
+        mishaps.inflict(Loss.LOG_DELETED, follower);
         late.add(follower);
         story.count("followers_left_behind", "node " + follower);
         strike(federation.computers().subList(0, follower.id()), () -> Loss.DATA_DELETED, 0);

@@ -55,7 +55,7 @@ final class Federation implements AutoCloseable {
     private final HistoryMonitor monitor;
     private final MemoryStore foundingState = new MemoryStore();
     private final KnownSignatures signatures = new KnownSignatures();
-private final Genesis genesis;
+    private final Genesis genesis;
     private final Map<String, String> settings;
     private final List<Computer> computers = new ArrayList<>();
     private final Set<Computer> cutOff = new HashSet<>();
@@ -247,10 +247,10 @@ private final Genesis genesis;
     }
 
     KnownSignatures signatures() {
-return signatures;
-}
+        return signatures;
+    }
 
-Genesis genesis() {
+    Genesis genesis() {
         return genesis;
     }
 

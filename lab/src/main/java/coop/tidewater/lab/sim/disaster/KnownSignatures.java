@@ -1,11 +1,11 @@
 package coop.tidewater.lab.sim.disaster;
 
+import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.crypto.BlsShare;
+import coop.tidewater.protocol.crypto.BlsSignature;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.roster.Seat;
-import coop.tidewater.protocol.crypto.BlsSignature;
-import coop.tidewater.protocol.crypto.BlsShare;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.BlsPublicKey;
 import coop.tidewater.replica.host.Signer;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ final class KnownSignatures {
             @Override
             public BlsSignature signBlock(Hash ticket) {
                 return real.signBlock(ticket);
-}
+            }
 
             @Override
             public BlsShare signShare(Hash block) {
@@ -41,19 +41,24 @@ final class KnownSignatures {
             @Override
             public Optional<BlsSignature> aggregate(List<BlsShare> added) {
                 Optional<BlsSignature> sum = real.aggregate(added);
-                Set<Signed> terms = added.stream().filter(shares::containsKey).map(shares::get).collect(Collectors.toSet());
+                Set<Signed> terms = added.stream()
+                        .filter(shares::containsKey)
+                        .map(shares::get)
+                        .collect(Collectors.toSet());
                 sum.filter(_ -> terms.size() == added.size()).ifPresent(known -> sums.put(known, terms));
                 return sum;
             }
 
             @Override
             public boolean isBlockSignedBy(List<Seat> signers, Hash block, BlsSignature sum) {
-                Set<Signed> claimed = signers.stream().map(seat -> new Signed(seat.blockKey(), block)).collect(Collectors.toSet());
+                Set<Signed> claimed = signers.stream()
+                        .map(seat -> new Signed(seat.blockKey(), block))
+                        .collect(Collectors.toSet());
                 if (!sums.containsKey(sum) && real.isBlockSignedBy(signers, block, sum)) {
                     sums.put(sum, claimed);
                 }
                 return claimed.size() == signers.size() && claimed.equals(sums.get(sum));
-}
+            }
 
             @Override
             public boolean holds(Seat seat) {

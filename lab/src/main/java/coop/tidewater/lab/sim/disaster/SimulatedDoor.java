@@ -62,6 +62,7 @@ final class SimulatedDoor implements IoThread, ClientWire, Responder {
                         this::post,
                         this::post,
                         this::post,
+                        this::post,
                         computer.cores(),
                         Ed25519Verifier.ONE_BY_ONE),
                 _ -> ArchiveSource.NONE,

@@ -33,7 +33,8 @@ class DisasterTest {
                 .contains(
                         "changes_of_roster",
                         "deaths_in_a_start_or_a_rescue",
-                        "disks_filled", "followers_left_behind",
+                        "disks_filled",
+                        "followers_left_behind",
                         "late_returns",
                         "rescues_that_gave_blocks_up");
     }

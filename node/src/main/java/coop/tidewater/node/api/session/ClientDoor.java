@@ -54,10 +54,9 @@ public final class ClientDoor {
     public static final int READER_THREADS = 4;
 
     /** Each may read a whole block before the ration hears of it. */
-    private static final int LONG_OLD_READS_AT_ONCE = 16;
+    public static final int ARCHIVE_THREADS = 16;
 
-    static final int OLD_POSTS_AT_ONCE = 64;
-    public static final int ARCHIVE_THREADS = LONG_OLD_READS_AT_ONCE + OLD_POSTS_AT_ONCE;
+    public static final int OLD_POST_THREADS = 64;
 
     public static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
     private static final int ACTIONS_PER_TURN = 64;
@@ -77,6 +76,7 @@ public final class ClientDoor {
             Executor readers,
             Executor downloads,
             Executor archives,
+            Executor oldPosts,
             int cores,
             Ed25519Verifier verifier) {}
 
@@ -140,19 +140,23 @@ public final class ClientDoor {
         var intake = new FairScheduler(thread, signatures, actionTurnsAtOnce * ACTIONS_PER_TURN);
         var readers = new FairScheduler(thread, workers.readers, 2 * READER_THREADS * READS_PER_TURN);
         var downloads = new FairScheduler(thread, workers.downloads, 1).rationedTo(DOWNLOADS_SHARE);
-        var far = new FairScheduler(thread, workers.archives, LONG_OLD_READS_AT_ONCE).pausedBy(ration::restNanos);
-var oldPosts = new FairScheduler(thread, workers.archives, OLD_POSTS_AT_ONCE).pausedBy(ration::restNanos);
+        var far = new FairScheduler(thread, workers.archives, ARCHIVE_THREADS).pausedBy(ration::restNanos);
+        var oldPosts = new FairScheduler(thread, workers.oldPosts, OLD_POST_THREADS).pausedBy(ration::restNanos);
         return Map.of(
                 DoorPool.INTAKE,
-                        new Lane.Destination(
-                                intake,
-                                ACTIONS_PER_TURN,
-                                actionTurnsAtOnce,
-                                turn -> validator.serve(relay.take(turn, validator::isWellSigned))),
-                DoorPool.READERS, new Lane.Destination(readers, READS_PER_TURN, 1, unfined(this::read)),
-                DoorPool.DOWNLOADS, new Lane.Destination(downloads, 1, 1, unfined(reads::serve)),
-                DoorPool.ARCHIVES, new Lane.Destination(far, 1, 1, unfined(reads.with(archives)::serve)),
-DoorPool.OLD_POSTS, new Lane.Destination(oldPosts, 1, 1, unfined(reads.with(archives)::serve)));
+                new Lane.Destination(
+                        intake,
+                        ACTIONS_PER_TURN,
+                        actionTurnsAtOnce,
+                        turn -> validator.serve(relay.take(turn, validator::isWellSigned))),
+                DoorPool.READERS,
+                new Lane.Destination(readers, READS_PER_TURN, 1, unfined(this::read)),
+                DoorPool.DOWNLOADS,
+                new Lane.Destination(downloads, 1, 1, unfined(reads::serve)),
+                DoorPool.ARCHIVES,
+                new Lane.Destination(far, 1, 1, unfined(reads.with(archives)::serve)),
+                DoorPool.OLD_POSTS,
+                new Lane.Destination(oldPosts, 1, 1, unfined(reads.with(archives)::serve)));
     }
 
     private static Function<List<Ticket>, CompletableFuture<Long>> unfined(Consumer<List<Ticket>> serve) {

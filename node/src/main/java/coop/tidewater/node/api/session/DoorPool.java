@@ -1,7 +1,8 @@
 package coop.tidewater.node.api.session;
 
-import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.proof.Query;
+
 /** The threads for which requests wait their turn. */
 public enum DoorPool {
     INTAKE,
@@ -13,6 +14,9 @@ public enum DoorPool {
     OLD_POSTS;
 
     static DoorPool forOld(Request request) {
-        return request instanceof Request.Read read && (read.query() instanceof Query.OfPost || read.query() instanceof Query.OfPostRecord) ? OLD_POSTS : ARCHIVES;
+        return request instanceof Request.Read read
+                        && (read.query() instanceof Query.OfPost || read.query() instanceof Query.OfPostRecord)
+                ? OLD_POSTS
+                : ARCHIVES;
     }
 }

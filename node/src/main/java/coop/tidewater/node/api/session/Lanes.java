@@ -95,11 +95,12 @@ final class Lanes {
                 source.home.sawWaitAtTheDoor(entry.lane.waitedMillis());
             }
             if (hasRoomForLongAnswers || key.pool == DoorPool.INTAKE || !key.givesWay) {
-                entry.lane.askForTurns(switch (key.pool) {
-case ARCHIVES -> ARCHIVE_TURNS_AT_ONCE;
-case OLD_POSTS -> ClientDoor.OLD_POSTS_AT_ONCE / 2;
-case INTAKE, READERS, DOWNLOADS -> 1;
-});
+                entry.lane.askForTurns(
+                        switch (key.pool) {
+                            case ARCHIVES -> ARCHIVE_TURNS_AT_ONCE;
+                            case OLD_POSTS -> ClientDoor.OLD_POST_THREADS / 2;
+                            case INTAKE, READERS, DOWNLOADS -> 1;
+                        });
             }
         }
     }
