@@ -12,18 +12,19 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a block's actions leave behind: its body, its receipts' leaves and the statements' lines. Each is written while the processor's cache has the action. */
+/** What a block's actions leave behind: its body and the statements' lines. Each is written while the processor's cache has the action. */
 final class BlockDraft {
     private static final int USUAL_ENTRY_BYTES = 128;
     private static final int MAX_EXPECTED_ACTIONS = 1 << 16;
 
     final List<BlockBody.Entry> entries;
     final Encoder encodedEntries;
-    final Outcomes.Builder outcomes;
+    
     final LineLog lines;
 
     private final Records.Array<Account> accounts;
     private final long afterPosition;
+private int positions;
 
     BlockDraft(Records.Array<Account> accounts, long afterPosition, long timeMillis, int actions) {
         int expected = Math.min(actions, MAX_EXPECTED_ACTIONS);
@@ -31,20 +32,23 @@ final class BlockDraft {
         this.afterPosition = afterPosition;
         this.entries = new ArrayList<>(expected);
         this.encodedEntries = new Encoder(expected * USUAL_ENTRY_BYTES);
-        this.outcomes = new Outcomes.Builder(expected);
+        
         this.lines = new LineLog(timeMillis, 2 * expected);
     }
 
-    void add(BlockBody.Entry entry) {
-        entries.add(entry);
-        entry.encode(encodedEntries);
-        entry.forEachLeaf(leaf -> {
-            outcomes.add(leaf);
-            writeLines(leaf, entry.action(), afterPosition + outcomes.size());
-        });
-    }
+    /** @param done without its rows' salts, which no line needs */
+void add(BlockBody.Entry done) {
+var entry = BlockBody.Entry.of(done.action(), done.outcome());
+entries.add(entry);
+entry.encode(encodedEntries);
+done.forEachLeaf(leaf -> writeLines(leaf, done.action(), afterPosition + ++positions));
+}
 
-    private void writeLines(BlockBody.Leaf leaf, Action cause, long position) {
+int positions() {
+return positions;
+}
+
+private void writeLines(BlockBody.Leaf leaf, Action cause, long position) {
         Hash secret = Salt.secretOfLine(cause, position);
         StatementLine.forEachParty(leaf, party -> {
             Account account = accounts.get(party).orElseThrow();

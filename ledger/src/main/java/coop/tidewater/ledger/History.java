@@ -250,7 +250,7 @@ final class History {
                 .or(() -> block(height, toll)
                         .map(block -> new Receipts(
                                 block.certified(),
-                                Outcomes.of(BlockBody.of(block).leaves()))));
+                                Outcomes.of(BlockBody.of(block)))));
     }
 
     synchronized void cache(Receipts receipts) {

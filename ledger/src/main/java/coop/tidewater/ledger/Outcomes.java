@@ -13,31 +13,6 @@ import java.util.List;
 
 /** The ids and outcomes of one block's actions, with their tree. It is flat, since it is kept for some seconds. */
 final class Outcomes {
-    static final class Builder {
-        private final Run.Builder leaves;
-        private final List<Outcome> outcomes;
-
-        Builder(int expected) {
-            this.leaves = new Run.Builder(Table.BLOCK_BODIES, expected, Hash.BYTES + Integer.BYTES);
-            this.outcomes = new ArrayList<>(expected);
-        }
-
-        void add(BlockBody.Leaf leaf) {
-            leaves.add(
-                    outcomes.size(),
-                    out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
-            outcomes.add(leaf.outcome());
-        }
-
-        int size() {
-            return outcomes.size();
-        }
-
-        Outcomes build() {
-            return new Outcomes(leaves.build(), outcomes);
-        }
-    }
-
     /** Each begins with its id. */
     private final Run leaves;
 
@@ -45,18 +20,22 @@ final class Outcomes {
     private final DenseTree tree = new DenseTree();
 
     private Outcomes(Run leaves, List<Outcome> outcomes) {
-        this.leaves = leaves;
-        this.outcomes = outcomes;
-        tree.set(Leaves.hashing(leaves));
-    }
+this.leaves = leaves;
+this.outcomes = outcomes;
+tree.set(Leaves.hashing(leaves));
+}
 
-    static Outcomes of(List<BlockBody.Leaf> leaves) {
-        var builder = new Builder(leaves.size());
-        leaves.forEach(builder::add);
-        return builder.build();
-    }
+static Outcomes of(BlockBody body) {
+var leaves = new Run.Builder(Table.BLOCK_BODIES, body.entries().size(), Hash.BYTES + Integer.BYTES);
+var outcomes = new ArrayList<Outcome>(body.entries().size());
+body.forEachLeaf(leaf -> {
+leaves.add(outcomes.size(), out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
+outcomes.add(leaf.outcome());
+});
+return new Outcomes(leaves.build(), outcomes);
+}
 
-    int size() {
+int size() {
         return outcomes.size();
     }
 

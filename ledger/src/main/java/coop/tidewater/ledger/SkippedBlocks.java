@@ -135,7 +135,7 @@ final class SkippedBlocks {
     }
 
     private static Outcomes outcomesOf(Block block) {
-        return Outcomes.of(BlockBody.of(block).leaves());
+        return Outcomes.of(BlockBody.of(block));
     }
 
     private void enter(Block block, Outcomes outcomes) {

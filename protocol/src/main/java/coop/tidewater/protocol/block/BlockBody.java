@@ -113,14 +113,16 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
     /** One for each of the block's positions, in order. */
     public List<Leaf> leaves() {
         var leaves = new ArrayList<Leaf>(entries.size() + 1);
-        for (Entry entry : entries) {
-            entry.forEachLeaf(leaves::add);
-        }
-        ruling.ifPresent(made -> leaves.add(new Leaf(made, Outcome.DONE)));
-        return leaves;
-    }
+        forEachLeaf(leaves::add);
+return leaves;
+}
 
-    /** Its root is the header's actions root. */
+public void forEachLeaf(Consumer<Leaf> visitor) {
+entries.forEach(entry -> entry.forEachLeaf(visitor));
+ruling.ifPresent(made -> visitor.accept(new Leaf(made, Outcome.DONE)));
+}
+
+/** Its root is the header's actions root. */
     public MerkleTree actionsTree() {
         return MerkleTree.of(leaves().stream().map(Leaf::hash).toList());
     }
