@@ -165,7 +165,11 @@ final class LedgerBenchmark {
         reads.set(0);
         long writtenBefore = ofProcess("io", "wchar");
         Map<String, Long> threadsBefore = cpuNanosByThread();
-        Timings timings = runBlocks(blockActions, seconds, true);
+        long positionBefore = ledger.applied().position();
+long start = System.nanoTime();
+Timings timings = runBlocks(blockActions, seconds, true);
+long positions = ledger.applied().position() - positionBefore;
+System.out.printf("%.0f positions a second; %d actions left out%n", positions * 1e9 / (System.nanoTime() - start), (long) timings.applyNanos.length * blockActions - positions);
         reportThreads(threadsBefore, timings.makingNanos, (long) timings.applyNanos.length * blockActions);
         long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
         long ledgerNanos = processCpuNanos() - cpuBefore - timings.makingNanos - readerNanos;
