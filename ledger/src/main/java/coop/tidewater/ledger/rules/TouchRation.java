@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * one does not need goes to the others. So liars can take only what nobody else asks for.
  */
 public final class TouchRation {
-    /** Twice what the joins and roles of three times the peak need, and about a third of the applier's time. */
+    /** Nearly twice what the joins and roles of three times the peak need, and about a fifth of the applier's time. */
     public static final int PER_SECOND = 24_000;
 
     public static final int LEAST_PER_BLOCK = 2_048;
