@@ -19,12 +19,12 @@ final class BlockDraft {
 
     final List<BlockBody.Entry> entries;
     final Encoder encodedEntries;
-    
+
     final LineLog lines;
 
     private final Records.Array<Account> accounts;
     private final long afterPosition;
-private int positions;
+    private int positions;
 
     BlockDraft(Records.Array<Account> accounts, long afterPosition, long timeMillis, int actions) {
         int expected = Math.min(actions, MAX_EXPECTED_ACTIONS);
@@ -32,23 +32,23 @@ private int positions;
         this.afterPosition = afterPosition;
         this.entries = new ArrayList<>(expected);
         this.encodedEntries = new Encoder(expected * USUAL_ENTRY_BYTES);
-        
+
         this.lines = new LineLog(timeMillis, 2 * expected);
     }
 
     /** @param done without its rows' salts, which no line needs */
-void add(BlockBody.Entry done) {
-var entry = BlockBody.Entry.of(done.action(), done.outcome());
-entries.add(entry);
-entry.encode(encodedEntries);
-done.forEachLeaf(leaf -> writeLines(leaf, done.action(), afterPosition + ++positions));
-}
+    void add(BlockBody.Entry done) {
+        var entry = BlockBody.Entry.of(done.action(), done.outcome());
+        entries.add(entry);
+        entry.encode(encodedEntries);
+        done.forEachLeaf(leaf -> writeLines(leaf, done.action(), afterPosition + ++positions));
+    }
 
-int positions() {
-return positions;
-}
+    int positions() {
+        return positions;
+    }
 
-private void writeLines(BlockBody.Leaf leaf, Action cause, long position) {
+    private void writeLines(BlockBody.Leaf leaf, Action cause, long position) {
         Hash secret = Salt.secretOfLine(cause, position);
         StatementLine.forEachParty(leaf, party -> {
             Account account = accounts.get(party).orElseThrow();

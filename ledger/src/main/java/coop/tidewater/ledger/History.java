@@ -248,9 +248,7 @@ final class History {
     private Optional<Receipts> receipts(long height, Toll toll) {
         return cached(height)
                 .or(() -> block(height, toll)
-                        .map(block -> new Receipts(
-                                block.certified(),
-                                Outcomes.of(BlockBody.of(block)))));
+                        .map(block -> new Receipts(block.certified(), Outcomes.of(BlockBody.of(block)))));
     }
 
     synchronized void cache(Receipts receipts) {

@@ -20,22 +20,24 @@ final class Outcomes {
     private final DenseTree tree = new DenseTree();
 
     private Outcomes(Run leaves, List<Outcome> outcomes) {
-this.leaves = leaves;
-this.outcomes = outcomes;
-tree.set(Leaves.hashing(leaves));
-}
+        this.leaves = leaves;
+        this.outcomes = outcomes;
+        tree.set(Leaves.hashing(leaves));
+    }
 
-static Outcomes of(BlockBody body) {
-var leaves = new Run.Builder(Table.BLOCK_BODIES, body.entries().size(), Hash.BYTES + Integer.BYTES);
-var outcomes = new ArrayList<Outcome>(body.entries().size());
-body.forEachLeaf(leaf -> {
-leaves.add(outcomes.size(), out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
-outcomes.add(leaf.outcome());
-});
-return new Outcomes(leaves.build(), outcomes);
-}
+    static Outcomes of(BlockBody body) {
+        var leaves = new Run.Builder(Table.BLOCK_BODIES, body.entries().size(), Hash.BYTES + Integer.BYTES);
+        var outcomes = new ArrayList<Outcome>(body.entries().size());
+        body.forEachLeaf(leaf -> {
+            leaves.add(
+                    outcomes.size(),
+                    out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
+            outcomes.add(leaf.outcome());
+        });
+        return new Outcomes(leaves.build(), outcomes);
+    }
 
-int size() {
+    int size() {
         return outcomes.size();
     }
 

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +83,7 @@ final class LedgerBenchmark {
 
     private static final Signature SIGNATURE = Signature.of(new byte[Signature.BYTES]);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final Map<String, Long> CPU_NANOS = new TreeMap<>();
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Executor prefetcher =
@@ -166,10 +168,13 @@ final class LedgerBenchmark {
         long writtenBefore = ofProcess("io", "wchar");
         Map<String, Long> threadsBefore = cpuNanosByThread();
         long positionBefore = ledger.applied().position();
-long start = System.nanoTime();
-Timings timings = runBlocks(blockActions, seconds, true);
-long positions = ledger.applied().position() - positionBefore;
-System.out.printf("%.0f positions a second; %d actions left out%n", positions * 1e9 / (System.nanoTime() - start), (long) timings.applyNanos.length * blockActions - positions);
+        long start = System.nanoTime();
+        Timings timings = runBlocks(blockActions, seconds, true);
+        long positions = ledger.applied().position() - positionBefore;
+        System.out.printf(
+                "%.0f positions a second; %d actions left out%n",
+                positions * 1e9 / (System.nanoTime() - start),
+                (long) timings.applyNanos.length * blockActions - positions);
         reportThreads(threadsBefore, timings.makingNanos, (long) timings.applyNanos.length * blockActions);
         long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
         long ledgerNanos = processCpuNanos() - cpuBefore - timings.makingNanos - readerNanos;
@@ -275,6 +280,9 @@ System.out.printf("%.0f positions a second; %d actions left out%n", positions * 
         long start = System.nanoTime();
         for (int block = 0; block < apply.length; block++) {
             making -= THREADS.getCurrentThreadCpuTime();
+            if (block % 4 == 0) {
+                noteThreads();
+            }
             while (unordered.size() < ORDERING_BLOCKS) {
                 List<CheckedEvent> admitted = nextEvents(blockActions);
                 unordered.add(admitted);
@@ -412,13 +420,24 @@ System.out.printf("%.0f positions a second; %d actions left out%n", positions * 
         System.out.println("us an action by thread");
     }
 
-    private static Map<String, Long> cpuNanosByThread() {
-        var nanos = new TreeMap<String, Long>();
-        for (Thread thread : Thread.getAllStackTraces().keySet()) {
-            Stream.of("main", "ForkJoin", "prefetch", "disk")
-                    .filter(thread.getName()::startsWith)
-                    .forEach(name -> nanos.merge(name, THREADS.getThreadCpuTime(thread.threadId()), Long::sum));
+    /** A pool may end a thread at any time, so this is done for every few blocks. */
+    private static void noteThreads() {
+        for (ThreadInfo thread : THREADS.getThreadInfo(THREADS.getAllThreadIds())) {
+            if (thread != null) {
+                CPU_NANOS.merge(
+                        thread.getThreadName() + " " + thread.getThreadId(),
+                        THREADS.getThreadCpuTime(thread.getThreadId()),
+                        Math::max);
+            }
         }
+    }
+
+    private static Map<String, Long> cpuNanosByThread() {
+        noteThreads();
+        var nanos = new TreeMap<String, Long>();
+        CPU_NANOS.forEach((thread, own) -> Stream.of("main", "ForkJoin", "prefetch", "disk")
+                .filter(thread::startsWith)
+                .forEach(name -> nanos.merge(name, own, Long::sum)));
         return nanos;
     }
 

@@ -80,7 +80,7 @@ class HotArrayTest {
     }
 
     private void change(int records) {
-int lastSet = 0;
+        int lastSet = 0;
         for (int i = 0; i < records; i++) {
             var bytes = new byte[1 + random.nextInt(random.nextBoolean() ? 130 : 400)];
             random.nextBytes(bytes);
@@ -91,13 +91,13 @@ int lastSet = 0;
                 int number = random.nextInt(model.size());
                 assertThat(array.get(number).orElseThrow().bytes).isEqualTo(model.set(number, bytes));
                 array.set(number, new Blob(bytes));
-lastSet = number;
+                lastSet = number;
             }
             if (random.nextInt(100) == 0) {
                 array.beginWave(new long[] {0, Long.MAX_VALUE}, 2);
-if (lastSet < certified.size()) {
-assertThat(array.certifiedBytes(lastSet).orElseThrow()).isEqualTo(certified.get(lastSet));
-}
+                if (lastSet < certified.size()) {
+                    assertThat(array.certifiedBytes(lastSet).orElseThrow()).isEqualTo(certified.get(lastSet));
+                }
             }
         }
     }

@@ -114,15 +114,15 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
     public List<Leaf> leaves() {
         var leaves = new ArrayList<Leaf>(entries.size() + 1);
         forEachLeaf(leaves::add);
-return leaves;
-}
+        return leaves;
+    }
 
-public void forEachLeaf(Consumer<Leaf> visitor) {
-entries.forEach(entry -> entry.forEachLeaf(visitor));
-ruling.ifPresent(made -> visitor.accept(new Leaf(made, Outcome.DONE)));
-}
+    public void forEachLeaf(Consumer<Leaf> visitor) {
+        entries.forEach(entry -> entry.forEachLeaf(visitor));
+        ruling.ifPresent(made -> visitor.accept(new Leaf(made, Outcome.DONE)));
+    }
 
-/** Its root is the header's actions root. */
+    /** Its root is the header's actions root. */
     public MerkleTree actionsTree() {
         return MerkleTree.of(leaves().stream().map(Leaf::hash).toList());
     }
