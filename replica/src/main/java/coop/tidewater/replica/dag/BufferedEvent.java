@@ -32,7 +32,7 @@ final class BufferedEvent {
     /** What it last had to wait for. */
     final List<MissingEvent> awaited = new ArrayList<>(0);
 
-    /** How many of those are still missing. With none it is parked: only a higher floor can admit it. */
+    /** How many of those are still missing. With none it is ready, or parked until a higher floor admits it. */
     int missing;
 
     /** Whether a parent is by a forker, as of when so many were known. */
@@ -45,6 +45,9 @@ final class BufferedEvent {
 
     /** It takes up its payer's room. False before it first has to wait, and once admitted or dropped. */
     boolean isWaiting;
+
+    /** It is in the queue of those to be tried again. */
+    boolean isReady;
 
     /** Its compact form will not do, and it is being pulled again with its parents' hashes. */
     boolean isWantedInFull;

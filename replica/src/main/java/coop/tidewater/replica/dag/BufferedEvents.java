@@ -4,11 +4,8 @@ import static coop.tidewater.replica.Tuning.BUFFER_BYTES;
 import static coop.tidewater.replica.Tuning.MIN_SENDER_BUFFER_BYTES;
 
 import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.EventRequest;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +13,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,22 +26,8 @@ final class BufferedEvents {
     private static final Comparator<BufferedEvent> BY_NAME = Comparator.comparing(
             BufferedEvent::ref, Comparator.comparingLong(EventRef::packedSlot).thenComparing(EventRef::hash));
 
-    /** One round's events, by creator. */
-    private static final class Row {
-        final long round;
-        final List<List<BufferedEvent>> slots;
-        final BitSet taken = new BitSet();
-
-        Row(long round, int rosterSize) {
-            this.round = round;
-            this.slots = new ArrayList<>(Collections.nCopies(rosterSize, List.of()));
-        }
-    }
-
-    private final Map<Long, Row> rows = new TreeMap<>();
-
-    /** Nearly all of an event's parents are of one round. */
-    private @Nullable Row lastRead;
+    private final SlotTable<List<BufferedEvent>> bySlot;
+    private final Rota<BufferedEvent> rota = new Rota<>();
 
     /** Forkers can put thousands in one slot. */
     private final Map<EventRef, BufferedEvent> byName = new HashMap<>();
@@ -54,9 +36,9 @@ final class BufferedEvents {
     private final Map<Integer, NavigableSet<BufferedEvent>> byPayer = new HashMap<>();
     private final int[] countByCreator;
     private final long roomBytes;
-    private int size;
 
     BufferedEvents(int rosterSize) {
+        bySlot = new SlotTable<>(rosterSize);
         countByCreator = new int[rosterSize];
         roomBytes = Math.max(MIN_SENDER_BUFFER_BYTES, BUFFER_BYTES / rosterSize);
     }
@@ -84,18 +66,15 @@ final class BufferedEvents {
             }
             evict(eventsOf(event.payer).last());
         }
-        Row row = rows.computeIfAbsent(event.round(), round -> new Row(round, countByCreator.length));
-        int creator = event.ref().creator();
-        if (!row.taken.get(creator)) {
-            row.taken.set(creator);
-            row.slots.set(creator, new ArrayList<>(1));
+        if (at(event.ref().packedSlot()).isEmpty()) {
+            bySlot.set(event.ref().packedSlot(), new ArrayList<>(1));
         }
-        row.slots.get(creator).add(event);
+        at(event.ref().packedSlot()).add(event);
+        rota.add(event);
         charge(event);
         byName.put(event.ref(), event);
         event.isWaiting = true;
         countByCreator[event.ref().creator()]++;
-        size++;
         return true;
     }
 
@@ -127,42 +106,32 @@ final class BufferedEvents {
 
     void remove(BufferedEvent event) {
         if (event.isWaiting) {
-            Row row = Objects.requireNonNull(rows.get(event.round()));
-            List<BufferedEvent> rivals = row.slots.get(event.ref().creator());
-            rivals.remove(event);
-            row.taken.set(event.ref().creator(), !rivals.isEmpty());
-            if (row.taken.isEmpty()) {
-                rows.remove(row.round);
-                lastRead = null;
-            }
+            at(event.ref().packedSlot()).remove(event);
+            rota.remove(event);
             refund(event);
             byName.remove(event.ref(), event);
             event.isWaiting = false;
             event.awaited.forEach(parent -> parent.hasLostADependent = true);
             countByCreator[event.ref().creator()]--;
-            size--;
         }
     }
 
-    /** Null unless the slot has an event. */
-    private @Nullable Row rowOf(long packedSlot) {
-        long round = Slot.roundOf(packedSlot);
-        Row row = lastRead != null && lastRead.round == round ? lastRead : rows.get(round);
-        lastRead = row;
-        return row != null && Slot.indexOf(packedSlot) == 0 && row.taken.get(Slot.creatorOf(packedSlot)) ? row : null;
+    /** @param last sees each event that is dropped */
+    void dropBelow(long round, Consumer<BufferedEvent> last) {
+        bySlot.dropBelow(round, rivals -> List.copyOf(rivals).forEach(last.andThen(this::remove)));
+    }
+
+    void forEachOf(long round, Consumer<BufferedEvent> visitor) {
+        bySlot.forEachOf(round, rivals -> rivals.forEach(visitor));
     }
 
     List<BufferedEvent> at(long packedSlot) {
-        return rowOf(packedSlot) instanceof Row row ? row.slots.get(Slot.creatorOf(packedSlot)) : List.of();
-    }
-
-    boolean has(EventRequest request) {
-        return request.kind() == EventRequest.Kind.ANY ? rowOf(request.packedSlot()) != null : find(request) != null;
+        return Objects.requireNonNullElse(bySlot.get(packedSlot), List.of());
     }
 
     @Nullable
     BufferedEvent find(EventRef ref) {
-        return size == 0 ? null : byName.get(ref);
+        return byName.isEmpty() ? null : byName.get(ref);
     }
 
     @Nullable
@@ -178,15 +147,12 @@ final class BufferedEvents {
         return null;
     }
 
-    List<BufferedEvent> where(Predicate<BufferedEvent> condition) {
-        return rows.values().stream()
-                .flatMap(row -> row.slots.stream())
-                .<BufferedEvent>mapMulti(List::forEach)
-                .filter(condition)
-                .toList();
+    /** Those whose turn it is to be looked at. */
+    List<BufferedEvent> next() {
+        return rota.next();
     }
 
     int size() {
-        return size;
+        return byName.size();
     }
 }

@@ -28,9 +28,6 @@ final class MissingEvent {
 
     final BitSet asked = new BitSet(0);
 
-    /** Whether it has holders that were not yet passed on to what it waits for. */
-    boolean hasNews;
-
     /** Whether a dependent has left the buffer. Its memory counts against nobody now, so it must be let go. */
     boolean hasLostADependent;
 

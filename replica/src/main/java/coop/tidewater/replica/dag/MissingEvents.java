@@ -1,10 +1,13 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.EVENTS_PER_SWEEP;
 import static coop.tidewater.replica.Tuning.EVENT_PATIENCE_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MISSING_EVENTS;
 import static coop.tidewater.replica.Tuning.PULLS_PER_PEER;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
+import static coop.tidewater.replica.Tuning.RATIONED_PULLS_PER_SECOND;
+import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
@@ -17,6 +20,7 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.EventRequest;
@@ -24,20 +28,19 @@ import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +60,17 @@ final class MissingEvents {
     private final Counters counters;
     private final Fetcher<EventRequest> fetcher;
     private final int delayMillis;
-    private final Map<EventRequest, MissingEvent> open = new LinkedHashMap<>();
+    private final SlotTable<MissingEvent> bySlot;
+    private final Map<EventRef, MissingEvent> byName = new HashMap<>();
+
+    /** The same as those, for the floor to find. */
+    private final NavigableMap<Long, Set<MissingEvent>> namedByRound = new TreeMap<>();
+
+    private final Rota<MissingEvent> rota = new Rota<>();
+
+    /** Those with holders that were not yet passed on to what they wait for. */
+    private final SequencedSet<MissingEvent> withNews = new LinkedHashSet<>();
+
     private final Map<Integer, Integer> countByOpener = new HashMap<>();
     private final SortedMap<Integer, List<EventRequest>> unsent = new TreeMap<>();
 
@@ -66,6 +79,13 @@ final class MissingEvents {
 
     /** By creator, when another event may be pulled that would prove a fork. */
     private final long[] proofMillis;
+
+    private final TokenBucket ration = new TokenBucket();
+
+    /** The rounds below this are left to the floor, until that time. */
+    private long leftRound;
+
+    private long leftUntilMillis;
 
     /** @param needsAPermit whether an event would be a second in its slot, and no honest node is known to back it */
     MissingEvents(
@@ -81,6 +101,7 @@ final class MissingEvents {
         this.tips = tips;
         this.buffered = buffered;
         this.needsAPermit = needsAPermit;
+        this.bySlot = new SlotTable<>(roster.size());
         this.proofMillis = new long[roster.size()];
         Arrays.fill(proofMillis, clock.nowMillis());
         this.peers = peers;
@@ -97,14 +118,15 @@ final class MissingEvents {
                 clock);
     }
 
-    void need(EventRequest request, BufferedEvent dependent) {
-        MissingEvent missing = open(request, dependent.sender, request.isExact() ? 0 : delayMillis);
+    void need(EventRequest request, BufferedEvent dependent, boolean isOnItsWay) {
+        int waitMillis = isOnItsWay ? SWEEP_MILLIS : delayMillis;
+        MissingEvent missing = open(request, dependent.sender, request.isExact() ? 0 : waitMillis);
         missing.dependents.add(dependent);
         dependent.awaited.add(missing);
         dependent.missing++;
         if (request.isExact()) {
             // It may have been waiting already, and those who hold it have then been passed down before.
-            metBy(dependent.ref()).forEach(above -> above.hasNews = true);
+            withNews.addAll(metBy(dependent.ref()));
         }
     }
 
@@ -114,11 +136,25 @@ final class MissingEvents {
     }
 
     /** Whether one more dependent would change nothing: it is in the buffer, or an honest holder is known. A forker's may be the wrong one. */
-    boolean isSeenTo(EventRequest request) {
-        return !tips.isForker(Slot.creatorOf(request.packedSlot()))
-                && (buffered.has(request)
-                        || (open.get(request) instanceof MissingEvent missing
-                                && missing.holders.cardinality() > roster.tolerated()));
+    boolean isSeenTo(long packedSlot, @Nullable EventRef name) {
+        if (tips.isForker(Slot.creatorOf(packedSlot))) {
+            return false;
+        }
+        return name == null
+                ? !buffered.at(packedSlot).isEmpty() || hasAnHonestHolder(bySlot.get(packedSlot))
+                : buffered.find(name) != null || hasAnHonestHolder(byName.get(name));
+    }
+
+    private boolean hasAnHonestHolder(@Nullable MissingEvent missing) {
+        return missing != null && missing.holders.cardinality() > roster.tolerated();
+    }
+
+    private @Nullable MissingEvent find(EventRequest request) {
+        return switch (request.kind()) {
+            case ANY -> bySlot.get(request.packedSlot());
+            case EXACTLY -> byName.get(request.ref());
+            default -> null;
+        };
     }
 
     boolean hasRoomFor(int peer) {
@@ -126,11 +162,17 @@ final class MissingEvents {
     }
 
     private MissingEvent open(EventRequest request, int holder, long delayMillis) {
-        MissingEvent missing = open.get(request);
+        MissingEvent missing = find(request);
         boolean isNew = missing == null;
         if (missing == null) {
             missing = new MissingEvent(request, holder, clock.nowMillis());
-            open.put(request, missing);
+            if (request.isExact()) {
+                byName.put(request.ref(), missing);
+                namedByRound.computeIfAbsent(request.round(), _ -> new LinkedHashSet<>()).add(missing);
+            } else {
+                bySlot.set(request.packedSlot(), missing);
+            }
+            rota.add(missing);
             countByOpener.merge(holder, 1, Integer::sum);
         }
         if ((isNew || request.isExact()) && copyOf(missing) == null) {
@@ -149,7 +191,9 @@ final class MissingEvents {
         long now = clock.nowMillis();
         if (!request.isExact() || buffered.find(request) != null || !needsAPermit.test(request.ref())) {
             barred.remove(missing);
-            fetcher.want(request, delayMillis);
+            if (!fetcher.wants(request) && isWithinRation(request)) {
+                fetcher.want(request, delayMillis);
+            }
         } else if (tips.isForker(creator)) {
             barred.add(missing);
             fetcher.cancel(request);
@@ -160,9 +204,25 @@ final class MissingEvents {
         }
     }
 
+    /**
+     * Pulls help little while this node's echoes queue, since what it lacks is likely in the same queue. Nor while blocks carry it
+     * past a gap, which they do about as fast as it could walk down. A small roster's whole depth is within the ration.
+     */
+    private boolean isWithinRation(EventRequest request) {
+        long now = clock.nowMillis();
+        boolean isRationed = peers.link().isCongested() || (request.round() < leftRound && now < leftUntilMillis);
+        return !isRationed || ration.take(1, now, RATIONED_PULLS_PER_SECOND, SAVED_SECONDS * RATIONED_PULLS_PER_SECOND);
+    }
+
+    /** Blocks have just passed this round, and the graph. Unless they go on, the rounds below are soon pulled like any other. */
+    void leaveToTheFloor(long round) {
+        leftRound = round;
+        leftUntilMillis = clock.nowMillis() + LATE_MILLIS;
+    }
+
     /** An honest node has turned out to back the event. */
     void backed(EventRef event) {
-        if (open.get(EventRequest.exactly(event)) instanceof MissingEvent missing && barred.contains(missing)) {
+        if (byName.get(event) instanceof MissingEvent missing && barred.contains(missing)) {
             pull(missing, 0);
         }
     }
@@ -176,16 +236,19 @@ final class MissingEvents {
         BitSet known = missing.holders;
         boolean isNews = !known.get(node) && known.cardinality() <= roster.tolerated();
         known.set(node);
-        missing.hasNews |= isNews;
+        if (isNews && !buffered.at(missing.request.packedSlot()).isEmpty()) {
+            withNews.add(missing);
+        }
         return isNews;
     }
 
-    /** The events that have long waited for a forker's event by its slot. */
-    List<BufferedEvent> waitingForForkers() {
-        return open.values().stream()
-                .filter(missing -> !namesOneEvent(missing) && clock.nowMillis() - missing.openedMillis > LATE_MILLIS)
-                .flatMap(MissingEvent::waitingDependents)
-                .toList();
+    /** Whether it has long waited for a forker's event by its slot. */
+    boolean hasLongAwaitedAForker(BufferedEvent event) {
+        return tips.forkerCount() > 0
+                && event.isCompact()
+                && !event.isWantedInFull
+                && event.awaited.stream()
+                        .anyMatch(parent -> parent.isOpen && !namesOneEvent(parent) && clock.nowMillis() - parent.openedMillis > LATE_MILLIS);
     }
 
     /** The event, if it is in the buffer and need not be pulled again. */
@@ -242,14 +305,21 @@ final class MissingEvents {
 
     /** Nobody waits for a parent below the floor. */
     void closeBelow(long floor, Consumer<BufferedEvent> ready) {
-        open.values().stream()
-                .filter(missing -> missing.request.round() < floor)
-                .toList()
-                .forEach(missing -> close(missing, ready));
+        bySlot.dropBelow(floor, missing -> close(missing, ready));
+        SortedMap<Long, Set<MissingEvent>> passed = namedByRound.headMap(floor);
+        passed.values().forEach(named -> List.copyOf(named).forEach(missing -> close(missing, ready)));
+        passed.clear();
     }
 
     private void close(MissingEvent missing, Consumer<BufferedEvent> ready) {
-        open.remove(missing.request);
+        if (missing.request.isExact()) {
+            byName.remove(missing.request.ref());
+            Objects.requireNonNull(namedByRound.get(missing.request.round())).remove(missing);
+        } else {
+            bySlot.set(missing.request.packedSlot(), null);
+        }
+        rota.remove(missing);
+        withNews.remove(missing);
         barred.remove(missing);
         missing.isOpen = false;
         countByOpener.merge(missing.opener, -1, Integer::sum);
@@ -263,12 +333,12 @@ final class MissingEvents {
     }
 
     private List<MissingEvent> metBy(EventRef event) {
-        if (open.isEmpty()) {
-            return List.of();
+        MissingEvent named = byName.isEmpty() ? null : byName.get(event);
+        MissingEvent any = bySlot.get(event.packedSlot());
+        if (named == null) {
+            return any == null ? List.of() : List.of(any);
         }
-        return Stream.of(open.get(EventRequest.exactly(event)), open.get(EventRequest.any(event.packedSlot())))
-                .filter(Objects::nonNull)
-                .toList();
+        return any == null ? List.of(named) : List.of(named, any);
     }
 
     private boolean namesOneEvent(MissingEvent missing) {
@@ -282,18 +352,19 @@ final class MissingEvents {
     }
 
     boolean hasAsked(int peer, EventRef event) {
-        return !open.isEmpty() && metBy(event).stream().anyMatch(missing -> missing.asked.get(peer));
+        List<MissingEvent> met = metBy(event);
+        return !met.isEmpty() && met.stream().anyMatch(missing -> missing.asked.get(peer));
     }
 
     /** One step down. It stops at what more peers hold than can be lying, which is nearly everything. */
     private void passDown(MissingEvent above, BufferedEvent copy) {
         for (MissingEvent below : copy.awaited) {
             if (below.isOpen && addUpToAnHonestOne(above.holders, below.holders)) {
-                below.hasNews = true;
+                withNews.add(below);
                 fetcher.hurry(below.request);
             }
         }
-        above.hasNews = false;
+        withNews.remove(above);
     }
 
     private boolean addUpToAnHonestOne(BitSet news, BitSet known) {
@@ -310,30 +381,25 @@ final class MissingEvents {
      * @param dueRound the highest that could be admitted now. It is no wonder that an event above it waits
      */
     void sweep(boolean mayPull, long dueRound) {
-        // From the top, so that news passes down several rounds in one sweep.
-        var newestFirst = new ArrayList<>(open.values());
-        newestFirst.sort(Comparator.comparingLong(missing -> -missing.request.packedSlot()));
-        for (MissingEvent missing : newestFirst) {
+        for (MissingEvent missing : rota.next()) {
             BufferedEvent copy = copyOf(missing);
-            if (missing.waitingDependents().findAny().isEmpty()) {
-                // If it is a tip, the next status finds it again.
-                if (clock.nowMillis() - missing.openedMillis > SLOW_MILLIS) {
-                    close(missing, _ -> {});
-                    continue;
-                }
-            } else if (missing.hasLostADependent) {
+            if (missing.hasLostADependent) {
                 missing.hasLostADependent = false;
                 missing.dependents.removeIf(dependent -> !dependent.isWaiting);
             }
-            if (copy == null) {
+            if (missing.dependents.isEmpty() && clock.nowMillis() - missing.openedMillis > SLOW_MILLIS) {
+                // If it is a tip, the next status finds it again.
+                close(missing, _ -> {});
+            } else if (copy == null) {
                 pull(missing, 0);
-            } else if (mayPull) {
-                if (missing.hasNews) {
-                    passDown(missing, copy);
-                }
-                if (copy.round() <= dueRound) {
-                    probeIfDue(missing, copy);
-                }
+            } else if (mayPull && copy.round() <= dueRound) {
+                probeIfDue(missing, copy);
+            }
+        }
+        for (int left = EVENTS_PER_SWEEP; mayPull && left > 0 && !withNews.isEmpty(); left--) {
+            MissingEvent above = withNews.removeFirst();
+            if (copyOf(above) instanceof BufferedEvent copy) {
+                passDown(above, copy);
             }
         }
     }
@@ -341,7 +407,7 @@ final class MissingEvents {
     /** The slot's creator may have sent this node an event that can never be admitted, and the others a sound one. */
     private void probeIfDue(MissingEvent missing, BufferedEvent copy) {
         long now = clock.nowMillis();
-        if (!missing.request.isExact() && now >= missing.probeMillis) {
+        if (!missing.request.isExact() && now >= missing.probeMillis && isWithinRation(missing.request)) {
             missing.probeMillis = now + Math.min(now - missing.openedMillis, STALL_MILLIS);
             Peer holder =
                     peers.choose(holdersOf(missing.request), _ -> peers.random().nextDouble());
@@ -352,12 +418,12 @@ final class MissingEvents {
     }
 
     private Predicate<Peer> holdersOf(EventRequest request) {
-        BitSet holders = Objects.requireNonNull(open.get(request)).holders;
+        BitSet holders = Objects.requireNonNull(find(request)).holders;
         return peer -> holders.get(peer.id);
     }
 
     private void ask(Peer peer, EventRequest request) {
-        MissingEvent missing = open.get(request);
+        MissingEvent missing = find(request);
         if (missing != null) {
             missing.asked.set(peer.id);
         }
@@ -369,7 +435,7 @@ final class MissingEvents {
     void follow(int referrer, Message.Referral referral) {
         EventRef event = referral.event();
         EventRequest request = referral.isWhole() ? EventRequest.exactly(event) : EventRequest.any(event.packedSlot());
-        if (open.get(request) instanceof MissingEvent missing
+        if (find(request) instanceof MissingEvent missing
                 && missing.asked.get(referrer)
                 && peers.choose(
                                 peer -> referral.peers().contains(peer.id),

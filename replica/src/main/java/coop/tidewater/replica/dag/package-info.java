@@ -3,7 +3,9 @@
  *
  * <pre>
  * EventBuffer                  which events enter the graph, and when
- *   BufferedEvents             those that wait for parents
+ *   EventSignatures            whether they are well signed
+ *   ParentResolver             which events their parents are
+ *   BufferedEvents             those that wait for parents, in a SlotTable and a Rota
  *   MissingEvents              what they wait for, and who holds it
  *   ForkPermits                which forks are taken, and on whose word
  *   Pushes                     whether an event came from its creator, in order

@@ -1,6 +1,7 @@
 package coop.tidewater.replica.fetch;
 
 import static coop.tidewater.replica.Tuning.ANYONE_EVERY_TRIES;
+import static coop.tidewater.replica.Tuning.FETCHES_PER_TICK;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
@@ -254,7 +255,7 @@ public final class Fetcher<K> {
 
     /** Asks for what is due, and returns when the next item will be. */
     public long tick() {
-        while (!schedule.isEmpty() && schedule.first().dueMillis <= clock.nowMillis()) {
+        for (int left = FETCHES_PER_TICK; left > 0 && !schedule.isEmpty() && schedule.first().dueMillis <= clock.nowMillis(); left--) {
             Request request = schedule.first();
             giveUpOn(request);
             reschedule(request, Math.max(1, tryAgain(request)));
