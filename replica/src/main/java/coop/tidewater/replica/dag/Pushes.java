@@ -1,24 +1,18 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
-import static coop.tidewater.replica.Tuning.PACE_SLACK;
+import static coop.tidewater.replica.Tuning.TIMELY_ROUNDS;
 
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
-import coop.tidewater.replica.host.Pace;
-import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What each creator has pushed to this node. An honest one pushes all its events to everybody, in order and at its pace,
  * so an event that comes <em>in turn</em> is likely to be everywhere. Any other may have been shown to this node alone.
  */
 final class Pushes {
-    private final double eventsPerSecond;
     private final long[] newestSlots;
 
     /** By creator, the newest that it has sent, even in answer to a pull, which may have crossed a push. */
@@ -26,11 +20,13 @@ final class Pushes {
 
     private final long[] steadyFromRounds;
 
-    private final List<TokenBucket> bursts;
+    // By creator, how many of its pushes were news while the graph stood at one round, and that round.
+    private final int[] bunched;
+    private final long[] bunchedRounds;
 
-    Pushes(int rosterSize, Pace pace) {
-        eventsPerSecond = 1000.0 / pace.eventMillis();
-        bursts = Stream.generate(TokenBucket::new).limit(rosterSize).toList();
+    Pushes(int rosterSize) {
+        bunched = new int[rosterSize];
+        bunchedRounds = new long[rosterSize];
         newestSlots = new long[rosterSize];
         Arrays.fill(newestSlots, -1);
         sentRounds = new long[rosterSize];
@@ -41,13 +37,25 @@ final class Pushes {
         return event.packedSlot() > newestSlots[event.creator()];
     }
 
-    /** Notes a push, and tells whether it came in turn. */
-    boolean add(CompactEvent compact, long nowMillis) {
-        EventRef event = compact.ref();
+    /** Notes the push of an event that was here already. */
+    void addCopy(EventRef event) {
         newestSlots[event.creator()] = event.packedSlot();
-        // A lost packet holds up some of a creator's events, which then come at once.
-        return bursts.get(event.creator())
-                .take(1, nowMillis, PACE_SLACK * eventsPerSecond, eventsPerSecond * LATE_MILLIS / 1000);
+    }
+
+    /**
+     * A lost packet also holds up several events, which then come at once. But peers have those, and have long since passed them on.
+     * It goes by the graph's rounds and not by the clock, since after a stop of this node's everybody's come at once.
+     */
+    void addNews(EventRef event, long highestRound) {
+        addCopy(event);
+        int creator = event.creator();
+        if (event.round() <= highestRound) {
+            bunched[creator] = 1 + (bunchedRounds[creator] == highestRound ? bunched[creator] : 0);
+            bunchedRounds[creator] = highestRound;
+            if (bunched[creator] >= TIMELY_ROUNDS) {
+                steadyFromRounds[creator] = Math.max(steadyFromRounds[creator], highestRound + 2);
+            }
+        }
     }
 
     /** Notes any event that its creator has sent. */
