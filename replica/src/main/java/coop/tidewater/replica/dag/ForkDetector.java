@@ -16,6 +16,7 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.peers.Offence;
+import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
@@ -69,7 +70,19 @@ public final class ForkDetector {
         tips.caughtForking(proof.creator());
         forkers.put(proof.creator(), new Caught(proof, graph.highestRound(), clock.nowMillis()));
         accuse(proof);
+        passOn(proof);
         counters.add(Mark.FORKERS_FOUND);
+    }
+
+    /** Each node tells a few, so nearly all know within a round or two. Those that did not would build on the next forks, and hold up another round. */
+    private void passOn(ForkProof proof) {
+        var told = new BitSet();
+        for (int left = CANDIDATES; left > 0; left--) {
+            if (peers.choose(peer -> !told.get(peer.id) && !tips.isOnlooker(peer.id), _ -> 0) instanceof Peer next) {
+                told.set(next.id);
+            }
+        }
+        peers.sendToSeated(peer -> told.get(peer.id), new Message.ForkAlert(proof));
     }
 
     /** A convicted key leaves with the epoch if it can, so one that is still seated may have escaped its proof. */
@@ -119,7 +132,7 @@ public final class ForkDetector {
 
     /** The peer claims nothing of these forkers until it has seen their proofs. Many may show it some at once, so each shows few. */
     void showSome(int peer, BitSet creators) {
-        var some = new ArrayList<>(creators.stream().mapToObj(forkers::get).toList());
+        var some = new ArrayList<>(creators.stream().mapToObj(forkers::get).filter(forker -> clock.nowMillis() - forker.millis > LATE_MILLIS).toList());
         Collections.shuffle(some, peers.random());
         some.stream().limit(CANDIDATES).forEach(forker -> peers.send(peer, new Message.ForkAlert(forker.proof)));
     }

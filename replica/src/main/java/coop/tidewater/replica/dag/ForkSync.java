@@ -29,7 +29,7 @@ public final class ForkSync {
 
         boolean hasAnswered;
         List<EventRef> wanted = List.of();
-        int pageEvents = GROWTH * GROWTH;
+        int pageEvents = Message.Pull.MAX_WANTS;
         boolean isAwaited;
         long dueMillis;
     }
