@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferedEvents {
     private static final Comparator<BufferedEvent> BY_NAME = Comparator.comparing(
-            BufferedEvent::ref, Comparator.comparingLong(EventRef::packedSlot).thenComparing(EventRef::hash));
+            BufferedEvent::ref, ForkPermits.BY_SLOT);
 
     private final SlotTable<List<BufferedEvent>> bySlot;
     private final Rota<BufferedEvent> rota = new Rota<>();

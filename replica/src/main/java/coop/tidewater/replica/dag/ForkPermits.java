@@ -1,5 +1,6 @@
 package coop.tidewater.replica.dag;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
@@ -10,13 +11,15 @@ import coop.tidewater.replica.host.Note;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which further events are taken for a slot that has one already: those that more nodes back than can be lying, and from each peer
@@ -24,13 +27,15 @@ import java.util.TreeMap;
  * ancestor of an honest node's events. No liar can spend an honest peer's allowance.
  */
 final class ForkPermits {
+    static final Comparator<EventRef> BY_SLOT = Comparator.comparingLong(EventRef::packedSlot).thenComparing(EventRef::hash);
+
     private final Roster roster;
     private final Tips tips;
     private final Durability durability;
     private final Counters counters;
 
-    /** By the peer's id, and then by slot. */
-    private final Map<Integer, SortedMap<Long, EventRef>> claims = new HashMap<>();
+    /** By the peer's id. */
+    private final Map<Integer, NavigableSet<EventRef>> claims = new HashMap<>();
 
     /** One for each peer and creator. Only pruning gives room back, or a liar could have its junk confirmed and then claim more. */
     private final Map<Integer, Allowance> allowances = new HashMap<>();
@@ -53,18 +58,23 @@ final class ForkPermits {
 
     void claimed(int peer, List<EventRef> events) {
         for (EventRef event : events) {
-            SortedMap<Long, EventRef> bySlot = claims.computeIfAbsent(peer, _ -> new TreeMap<>());
-            if (bySlot.size() < roster.tolerated() * EventLimits.ALLOWANCE_EVENTS && event.creator() < roster.size()) {
-                bySlot.putIfAbsent(event.packedSlot(), event);
+            Set<EventRef> all = claims.computeIfAbsent(peer, _ -> new TreeSet<>(BY_SLOT));
+            if (all.size() < roster.tolerated() * EventLimits.ALLOWANCE_EVENTS && event.creator() < roster.size()) {
+                all.add(event);
             }
         }
     }
 
-    /** By slot, so the lowest rounds come first. */
-    SortedMap<Long, EventRef> claimsOf(int peer) {
-        return claims.isEmpty()
-                ? Collections.emptySortedMap()
-                : claims.getOrDefault(peer, Collections.emptySortedMap());
+    /** The lowest rounds come first. */
+    NavigableSet<EventRef> claimsOf(int peer) {
+        return claims.getOrDefault(peer, Collections.emptyNavigableSet());
+    }
+
+    /** One of the peer's claims in that slot, if it has any. */
+    @Nullable
+    EventRef claimOf(int peer, long packedSlot) {
+        EventRef next = claims.containsKey(peer) ? claimsOf(peer).ceiling(new EventRef(packedSlot, Hash.ZERO)) : null;
+        return next != null && next.packedSlot() == packedSlot ? next : null;
     }
 
     /** An honest node backs the event. */
@@ -81,7 +91,7 @@ final class ForkPermits {
         if (isBacked(ref)) {
             return true;
         }
-        if (!ref.equals(claimsOf(sender).get(ref.packedSlot())) || tips.isForker(roster.creatorOf(sender))) {
+        if (!claims.containsKey(sender) || !claimsOf(sender).contains(ref) || tips.isForker(roster.creatorOf(sender))) {
             return false;
         }
         Allowance allowance = allowanceOf(accountOf(sender, ref));
@@ -108,8 +118,8 @@ final class ForkPermits {
 
     void pruneBelow(long floor) {
         backed.removeIf(event -> event.round() < floor);
-        claims.values().forEach(bySlot -> bySlot.headMap(Slot.pack(0, floor, 0)).clear());
-        claims.values().removeIf(Map::isEmpty);
+        claims.values().forEach(all -> all.headSet(new EventRef(Slot.pack(0, floor, 0), Hash.ZERO)).clear());
+        claims.values().removeIf(Set::isEmpty);
         allowances.values().forEach(allowance -> allowance.refundBelow(floor));
         allowances.values().removeIf(Allowance::isUnused);
     }
@@ -119,6 +129,6 @@ final class ForkPermits {
     }
 
     private Allowance allowanceOf(int account) {
-        return allowances.computeIfAbsent(account, _ -> new Allowance(EventLimits.allowanceBytes(roster.size(), 1)));
+        return allowances.computeIfAbsent(account, _ -> new Allowance(roster.size(), EventLimits.allowanceBytes(roster.size(), 1)));
     }
 }

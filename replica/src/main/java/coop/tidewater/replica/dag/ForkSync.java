@@ -80,7 +80,7 @@ public final class ForkSync {
     boolean disclaims(int peer, long packedSlot) {
         return sources.get(peer) instanceof Source source
                 && source.hasAnswered
-                && !buffer.permits().claimsOf(peer).containsKey(packedSlot);
+                && buffer.permits().claimOf(peer, packedSlot) == null;
     }
 
     private void ask(int peer, Source source) {
@@ -97,7 +97,7 @@ public final class ForkSync {
 
     private boolean hasMoreToGive(int peer, Source source) {
         return !untold(source).isEmpty()
-                || buffer.permits().claimsOf(peer).values().stream().anyMatch(buffer::lacks);
+                || buffer.permits().claimsOf(peer).stream().anyMatch(buffer::lacks);
     }
 
     private BitSet untold(Source source) {
@@ -108,7 +108,7 @@ public final class ForkSync {
 
     private List<EventRef> nextPage(int peer, int most) {
         var page = new ArrayList<EventRef>();
-        for (EventRef event : buffer.permits().claimsOf(peer).values()) {
+        for (EventRef event : buffer.permits().claimsOf(peer)) {
             if (page.size() < most && buffer.lacks(event) && mayAskFor(event)) {
                 page.add(event);
             }

@@ -19,7 +19,6 @@ import coop.tidewater.replica.wire.EventRequest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,11 +132,10 @@ final class ParentResolver {
 
     /** Tells whether it names the forks that its sender claims, where others were first here. It is whole then. */
     private boolean completeFromClaims(BufferedEvent child, EventRef[] firsts) {
-        Map<Long, EventRef> claims = permits.claimsOf(child.sender);
-        if (!claims.isEmpty()) {
+        if (!permits.claimsOf(child.sender).isEmpty()) {
             List<Hash> hashes = Arrays.stream(firsts)
                     .map(first ->
-                            tips.isForker(first.creator()) ? claims.getOrDefault(first.packedSlot(), first) : first)
+                            tips.isForker(first.creator()) && permits.claimOf(child.sender, first.packedSlot()) instanceof EventRef claim ? claim : first)
                     .map(EventRef::hash)
                     .toList();
             child.event = child.event.with(hashes).orElse(child.event);
@@ -152,7 +150,10 @@ final class ParentResolver {
 
     /** Its own copies of its parents' names would take five times the memory of all the rest. */
     @SuppressWarnings("ReferenceEquality") // It is the instances that count.
-    private static Event withNames(Event whole, EventRef[] parents) {
+    private Event withNames(Event whole, EventRef[] parents) {
+        if (whole.round() == graph.floor() && parents.length > 0) {
+            return new Event(whole.ref(), whole.header(), whole.signature(), new PackedNames(parents), whole.payload());
+        }
         return IntStream.range(0, parents.length).allMatch(i -> whole.parents().get(i) == parents[i])
                 ? whole
                 : new Event(whole.ref(), whole.header(), whole.signature(), List.of(parents), whole.payload());

@@ -8,12 +8,14 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.replica.Tuning;
+import coop.tidewater.replica.host.Note;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a node builds on. Seats 0 to 2 make the rounds, and never name the liar unless a test has them. */
@@ -47,18 +49,36 @@ class AvailabilityTest {
     }
 
     @Test
-    void itBuildsOnOneEventOfASlotThoughOthersLieBehindHonestTips() {
-        EventRef one = behind(1, fork()).ref();
-        EventRef other = behind(2, fork()).ref();
+    void itBuildsOnNoMoreForksThanFitThoughTheyLieBehindHonestTips() {
+        leaveRoomForOneHeavyFork();
+        EventRef one = behind(1, heavyFork()).ref();
+        EventRef other = behind(2, heavyFork()).ref();
 
         assertThat(node.availability.affordable(List.of(one, other))).containsExactly(one);
         assertThat(node.availability.affordable(List.of(other, one))).containsExactly(other);
     }
 
     @Test
+    void allButTwoEventsOfTheFullestSlotPayForTheirParentsNames() {
+        long names = 300 * PackedNames.NAME_BYTES;
+        var allowance = new Allowance(300, names + 100);
+        EventRef elsewhere = node.make(LIAR, 1).ref();
+        Stream.generate(this::fork).limit(2).forEach(fork -> allowance.charge(fork.ref(), 0));
+        assertThat(allowance.hasRoomFor(elsewhere, names + 100)).isTrue();
+        assertThat(allowance.hasRoomFor(fork().ref(), 100)).isTrue();
+        assertThat(allowance.hasRoomFor(fork().ref(), 101)).isFalse();
+
+        allowance.charge(fork().ref(), 0);
+        assertThat(allowance.hasRoomFor(elsewhere, 100)).isTrue();
+        assertThat(allowance.hasRoomFor(elsewhere, 101)).isFalse();
+        assertThat(allowance.hasRoomFor(fork().ref(), 0)).isFalse();
+    }
+
+    @Test
     void roomComesBackOnceASupermajorityHasBuiltOnTheEvent() {
-        Event first = fork();
-        Event second = fork();
+        leaveRoomForOneHeavyFork();
+        Event first = heavyFork();
+        Event second = heavyFork();
         behind(0, first);
         behind(1, first);
         behind(1, first);
@@ -70,15 +90,16 @@ class AvailabilityTest {
 
     @Test
     void butNotIfAPeerWasToldOfItEvenAfterARestart() {
-        Event first = fork();
-        Event second = fork();
+        EventRef earlier = leaveRoomForOneHeavyFork();
+        Event first = heavyFork();
+        Event second = heavyFork();
         behind(0, first);
         node.forkServer.serve(1, new Message.AskForks(0, new BitSet(), List.of()));
         node.forkServer.tick();
         assertThat(node.sentTo(1, Message.Forks.class)).as("before the sync").isEmpty();
         node.finishSyncs();
         node.forkServer.tick();
-        assertThat(node.sentTo(1, Message.Forks.class).getFirst().claims()).containsExactly(first.ref());
+        assertThat(node.sentTo(1, Message.Forks.class).getFirst().claims()).containsExactly(earlier, first.ref());
 
         behind(1, first);
         behind(2, first);
@@ -180,7 +201,7 @@ class AvailabilityTest {
     @Test
     void aCreatorThatCarriesAllItMayLeavesItsPeersRoomForItsNextEvent() {
         node = new TestGraph(300);
-        var atAPeer = new Allowance(EventLimits.allowanceBytes(300, 1));
+        var atAPeer = new Allowance(300, EventLimits.allowanceBytes(300, 1));
         for (int round = 0; round < 3; round++) {
             int roomBytes = node.availability.payloadRoomBytes();
             Event own = node.make(0, round, kibibytes(roomBytes >> 10));
@@ -217,6 +238,17 @@ class AvailabilityTest {
 
     private Event fork() {
         return node.add(node.make(LIAR, ROUNDS));
+    }
+
+    private Event heavyFork() {
+        return node.add(node.make(LIAR, ROUNDS, kibibytes(1_000)));
+    }
+
+    private EventRef leaveRoomForOneHeavyFork() {
+        var earlier = new Note(Note.Kind.CLAIMED, 0, node.make(LIAR, 1).ref(), 0, 1 << 20);
+        node.host.notes.add(earlier);
+        node.buffer.recover(earlier);
+        return earlier.event();
     }
 
     private Event behind(int creator, Event parent) {

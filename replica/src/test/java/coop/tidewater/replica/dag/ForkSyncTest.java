@@ -94,9 +94,35 @@ class ForkSyncTest {
     }
 
     @Test
+    void norAreItsOwnEventsTakenUnasked() {
+        Event next = node.make(FORKER, ROUNDS + 1);
+
+        node.buffer.receive(FORKER, CompactEvent.bare(next));
+        assertThat(node.admitted).doesNotContain(next);
+
+        node.buffer.receive(HONEST, CompactEvent.bare(next));
+        assertThat(node.admitted).contains(next);
+    }
+
+    @Test
+    void aForkAtTheFloorKeepsItsParentsNamesPacked() {
+        Event fork = node.make(FORKER, 1);
+        node.buffer.certifiedThrough(node.graph.depth() + 1);
+
+        assertThat(takenFrom(HONEST, List.of(fork))).isOne();
+        assertThat(node.admitted.getLast().parents()).isInstanceOf(PackedNames.class).isEqualTo(fork.parents());
+    }
+
+    @Test
+    void aNewProofIsPassedOnUnasked() {
+        assertThat(node.host.broadcast).singleElement().isInstanceOf(Message.ForkAlert.class);
+    }
+
+    @Test
     void aPeerThatLacksTheProofIsShownIt() {
         holdUp(HONEST, node.make(FORKER, ROUNDS));
         node.forkSync.review(true);
+        node.host.pass(Tuning.LATE_MILLIS + 1);
 
         node.forkSync.receive(HONEST, new Message.Forks(0, new BitSet(), List.of()));
 
