@@ -6,8 +6,6 @@ import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MISSING_EVENTS;
 import static coop.tidewater.replica.Tuning.PULLS_PER_PEER;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
-import static coop.tidewater.replica.Tuning.RATIONED_PULLS_PER_SECOND;
-import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
@@ -20,7 +18,6 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Pace;
-import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.EventRequest;
@@ -55,6 +52,7 @@ final class MissingEvents {
     private final Tips tips;
     private final BufferedEvents buffered;
     private final Predicate<EventRef> needsAPermit;
+    private final PullRation ration;
     private final Peers peers;
     private final Clock clock;
     private final Counters counters;
@@ -80,13 +78,6 @@ final class MissingEvents {
     /** By creator, when another event may be pulled that would prove a fork. */
     private final long[] proofMillis;
 
-    private final TokenBucket ration = new TokenBucket();
-
-    /** The rounds below this are left to the floor, until that time. */
-    private long leftRound;
-
-    private long leftUntilMillis;
-
     /** @param needsAPermit whether an event would be a second in its slot, and no honest node is known to back it */
     MissingEvents(
             Roster roster,
@@ -94,6 +85,7 @@ final class MissingEvents {
             Tips tips,
             BufferedEvents buffered,
             Predicate<EventRef> needsAPermit,
+            PullRation ration,
             Peers peers,
             Clock clock,
             Counters counters) {
@@ -104,6 +96,7 @@ final class MissingEvents {
         this.bySlot = new SlotTable<>(roster.size());
         this.proofMillis = new long[roster.size()];
         Arrays.fill(proofMillis, clock.nowMillis());
+        this.ration = ration;
         this.peers = peers;
         this.clock = clock;
         this.counters = counters;
@@ -191,7 +184,7 @@ final class MissingEvents {
         long now = clock.nowMillis();
         if (!request.isExact() || buffered.find(request) != null || !needsAPermit.test(request.ref())) {
             barred.remove(missing);
-            if (!fetcher.wants(request) && isWithinRation(request)) {
+            if (!fetcher.wants(request) && ration.allows(missing)) {
                 fetcher.want(request, delayMillis);
             }
         } else if (tips.isForker(creator)) {
@@ -202,22 +195,6 @@ final class MissingEvents {
             proofMillis[creator] = now + SWEEP_MILLIS;
             fetcher.want(request, 0);
         }
-    }
-
-    /**
-     * Pulls help little while this node's echoes queue, since what it lacks is likely in the same queue. Nor while blocks carry it
-     * past a gap, which they do about as fast as it could walk down. A small roster's whole depth is within the ration.
-     */
-    private boolean isWithinRation(EventRequest request) {
-        long now = clock.nowMillis();
-        boolean isRationed = peers.link().isCongested() || (request.round() < leftRound && now < leftUntilMillis);
-        return !isRationed || ration.take(1, now, RATIONED_PULLS_PER_SECOND, SAVED_SECONDS * RATIONED_PULLS_PER_SECOND);
-    }
-
-    /** Blocks have just passed this round, and the graph. Unless they go on, the rounds below are soon pulled like any other. */
-    void leaveToTheFloor(long round) {
-        leftRound = round;
-        leftUntilMillis = clock.nowMillis() + LATE_MILLIS;
     }
 
     /** An honest node has turned out to back the event. */
@@ -407,7 +384,7 @@ final class MissingEvents {
     /** The slot's creator may have sent this node an event that can never be admitted, and the others a sound one. */
     private void probeIfDue(MissingEvent missing, BufferedEvent copy) {
         long now = clock.nowMillis();
-        if (!missing.request.isExact() && now >= missing.probeMillis && isWithinRation(missing.request)) {
+        if (!missing.request.isExact() && now >= missing.probeMillis && ration.allows(missing)) {
             missing.probeMillis = now + Math.min(now - missing.openedMillis, STALL_MILLIS);
             Peer holder =
                     peers.choose(holdersOf(missing.request), _ -> peers.random().nextDouble());

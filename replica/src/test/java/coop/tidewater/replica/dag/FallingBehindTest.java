@@ -23,7 +23,9 @@ class FallingBehindTest {
     private static final int SEATS = 100;
     private static final int MISSED_ROUNDS = 30;
     private static final int ROUND_MILLIS = 100;
-    private static final int SAVED_PULLS = SAVED_SECONDS * RATIONED_PULLS_PER_SECOND;
+
+    /** Each holder's part may be overdrawn once. */
+    private static final int SAVED_PULLS = SAVED_SECONDS * RATIONED_PULLS_PER_SECOND + SEATS;
 
     private final TestGraph network = new TestGraph(SEATS);
     private final TestGraph node = new TestGraph(SEATS);
@@ -71,6 +73,7 @@ class FallingBehindTest {
     @Test
     void ifNoBlocksComeItIsNeededAndPullsTheWholeGap() {
         node.buffer.certifiedThrough(MISSED_ROUNDS - 3);
+        node.buffer.peersHaveCertified(MISSED_ROUNDS - 3);
         network.graph.eventsOf(MISSED_ROUNDS).forEach(this::push);
 
         while (node.host.nowMillis() < SLOW_MILLIS) {
@@ -93,6 +96,20 @@ class FallingBehindTest {
         }
 
         assertThat(pulls()).isLessThanOrEqualTo(SAVED_PULLS + RATIONED_PULLS_PER_SECOND);
+    }
+
+    @Test
+    void aPeerThatUsesUpItsPartLeavesTheOthersTheirs() {
+        node.host.pass(STALL_MILLIS);
+        Event lost = network.admitted.getFirst();
+        network.graph.eventsOf(0).stream().skip(1).forEach(this::push);
+        network.admitted.stream().filter(event -> event.creator() > 80 && event.round() > 5).forEach(this::push);
+
+        push(network.graph.eventsOf(1).get(1));
+        node.host.pass(SWEEP_MILLIS / 2);
+        answerPulls();
+
+        assertThat(node.admitted).contains(lost);
     }
 
     @Test
@@ -119,6 +136,7 @@ class FallingBehindTest {
     private void listenThroughTheDepth(Predicate<Event> isPushed) {
         for (long round = MISSED_ROUNDS; round <= network.graph.highestRound(); round++) {
             node.buffer.certifiedThrough(round - 3);
+            node.buffer.peersHaveCertified(round - 3);
             network.graph.eventsOf(round).stream().filter(isPushed).forEach(this::push);
             passARound();
         }

@@ -1,0 +1,59 @@
+package coop.tidewater.replica.dag;
+
+import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
+import static coop.tidewater.replica.Tuning.RATIONED_PULLS_PER_SECOND;
+import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.TokenBucket;
+import coop.tidewater.replica.peers.Peers;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Keeps a node that is behind from pulling what will not help it. Such pulls are not forbidden, since it may be wrong about that.
+ * They come out of a small ration, of which each holder has its part, so that liars can use up only their own.
+ */
+final class PullRation {
+    private final Hashgraph graph;
+    private final Peers peers;
+    private final Clock clock;
+    private final double perSecond;
+    private final Map<Integer, TokenBucket> byHolder = new HashMap<>();
+    private long peersRound = -1;
+    private long movingUntilMillis = Long.MIN_VALUE;
+
+    PullRation(int rosterSize, Hashgraph graph, Peers peers, Clock clock) {
+        this.graph = graph;
+        this.peers = peers;
+        this.clock = clock;
+        this.perSecond = (double) RATIONED_PULLS_PER_SECOND / rosterSize;
+    }
+
+    void peersHaveCertified(long round) {
+        movingUntilMillis = round > peersRound ? clock.nowMillis() + MOVING_MILLIS : movingUntilMillis;
+        peersRound = round;
+    }
+
+    boolean allows(MissingEvent missing) {
+        if (!isOfLittleUse(missing.request.round())) {
+            return true;
+        }
+        BitSet holders = missing.holders;
+        int payer = holders.isEmpty() ? missing.opener : holders.nextSetBit(peers.random().nextInt(holders.length()));
+        return byHolder.computeIfAbsent(payer, _ -> new TokenBucket())
+                .take(1, clock.nowMillis(), perSecond, SAVED_SECONDS * perSecond);
+    }
+
+    private boolean isOfLittleUse(long round) {
+        // The event is likely to stand in the same queue as the echoes, or to have been pruned.
+        if (peers.link().isCongested() || round < peersRound - graph.depth()) {
+            return true;
+        }
+        // Blocks carry a node past a gap about as fast as it could walk down it. But if they stop, it may be needed.
+        boolean isInAGap = graph.highestRound() < peersRound && round < peersRound - 1;
+        return clock.nowMillis() < movingUntilMillis && (isInAGap || peers.link().isLagging());
+    }
+}
