@@ -21,6 +21,9 @@ final class ReplicaLoop implements Mesh.Listener {
     /** Unless inputs have not yet had this many times as long as the last tick. Or slow timers would keep out the very inputs that end their work. */
     private static final int INPUT_TIMES_TICK = 3;
 
+    /** Fewer are soon dealt with, however long they have waited. To drop the few that a pause caught here would leave holes under all the rest. */
+    private static final int SHED_FROM_INPUTS = 5_000;
+
     /** The process may have been paused in that tick. */
     private static final int MAX_INPUT_MILLIS = 1_000;
 
@@ -195,7 +198,7 @@ final class ReplicaLoop implements Mesh.Listener {
             }
             long waitedMillis = replicaClock.nowMillis() - postedMillis;
             lifecycle.heard(peer, waitedMillis);
-            if (!replica.sheds(message, waitedMillis)) {
+            if (inputs.size() < SHED_FROM_INPUTS || !replica.sheds(message, waitedMillis)) {
                 tap.receive(replica, peer, message);
             }
             handled.run();
