@@ -40,7 +40,7 @@ final class BufferedEvent {
 
     int knownForkers;
 
-    /** It was not pushed by its creator, in order and at the honest pace. */
+    /** It was not pushed by its creator, in order. */
     boolean isOutOfTurn;
 
     /** It takes up its payer's room. False before it first has to wait, and once admitted or dropped. */

@@ -3,6 +3,8 @@ package coop.tidewater.replica.dag;
 import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
 import static coop.tidewater.replica.Tuning.RATIONED_PULLS_PER_SECOND;
 import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.replica.host.Clock;
@@ -23,7 +25,9 @@ final class PullRation {
     private final double perSecond;
     private final Map<Integer, TokenBucket> byHolder = new HashMap<>();
     private long peersRound = -1;
-    private long movingUntilMillis = Long.MIN_VALUE;
+
+    /** Since peers last certified a round. It is counted in sweeps, so a pause of this node's is not taken for their stall. */
+    private long stillMillis;
 
     PullRation(int rosterSize, Hashgraph graph, Peers peers, Clock clock) {
         this.graph = graph;
@@ -32,8 +36,9 @@ final class PullRation {
         this.perSecond = (double) RATIONED_PULLS_PER_SECOND / rosterSize;
     }
 
+    /** To be called in each sweep. */
     void peersHaveCertified(long round) {
-        movingUntilMillis = round > peersRound ? clock.nowMillis() + MOVING_MILLIS : movingUntilMillis;
+        stillMillis = round > peersRound ? 0 : stillMillis + SWEEP_MILLIS;
         peersRound = round;
     }
 
@@ -49,11 +54,11 @@ final class PullRation {
 
     private boolean isOfLittleUse(long round) {
         // The event is likely to stand in the same queue as the echoes, or to have been pruned.
-        if (peers.link().isCongested() || round < peersRound - graph.depth()) {
+        if ((peers.link().isCongested() && stillMillis < STUCK_MILLIS) || round < peersRound - graph.depth()) {
             return true;
         }
         // Blocks carry a node past a gap about as fast as it could walk down it. But if they stop, it may be needed.
         boolean isInAGap = graph.highestRound() < peersRound && round < peersRound - 1;
-        return clock.nowMillis() < movingUntilMillis && (isInAGap || peers.link().isLagging());
+        return stillMillis < MOVING_MILLIS && (isInAGap || peers.link().isLagging());
     }
 }

@@ -9,7 +9,7 @@ import coop.tidewater.replica.wire.CompactEvent;
 import java.util.Arrays;
 
 /**
- * What each creator has pushed to this node. An honest one pushes all its events to everybody, in order and at its pace,
+ * What each creator has pushed to this node. An honest one pushes all its events to everybody, in order and as it makes them,
  * so an event that comes <em>in turn</em> is likely to be everywhere. Any other may have been shown to this node alone.
  */
 final class Pushes {

@@ -7,6 +7,7 @@
  *   ParentResolver             which events their parents are
  *   BufferedEvents             those that wait for parents, in a SlotTable and a Rota
  *   MissingEvents              what they wait for, and who holds it
+ *   PullRation                 how little of that is pulled while it would not help
  *   ForkPermits                which forks are taken, and on whose word
  *   Pushes                     whether an event came from its creator, in order
  * Tips                         each creator's newest event, and whether to build on it

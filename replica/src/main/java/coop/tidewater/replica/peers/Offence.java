@@ -5,7 +5,7 @@ package coop.tidewater.replica.peers;
  * a lie, so a debt only decides who is preferred, and always runs out.
  */
 public enum Offence {
-    /** Its event was not pushed in order and at the honest pace. Others may lack it. */
+    /** Its event was not pushed, or not in order. Others may lack it. */
     OUT_OF_TURN(Role.PARENT, 100),
     /** It has not been pushing all its events to this node. It may be showing each to a few. */
     SKIPPED_PUSH(Role.PARENT, 400),

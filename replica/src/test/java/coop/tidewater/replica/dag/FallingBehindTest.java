@@ -73,7 +73,6 @@ class FallingBehindTest {
     @Test
     void ifNoBlocksComeItIsNeededAndPullsTheWholeGap() {
         node.buffer.certifiedThrough(MISSED_ROUNDS - 3);
-        node.buffer.peersHaveCertified(MISSED_ROUNDS - 3);
         network.graph.eventsOf(MISSED_ROUNDS).forEach(this::push);
 
         while (node.host.nowMillis() < SLOW_MILLIS) {
@@ -136,7 +135,6 @@ class FallingBehindTest {
     private void listenThroughTheDepth(Predicate<Event> isPushed) {
         for (long round = MISSED_ROUNDS; round <= network.graph.highestRound(); round++) {
             node.buffer.certifiedThrough(round - 3);
-            node.buffer.peersHaveCertified(round - 3);
             network.graph.eventsOf(round).stream().filter(isPushed).forEach(this::push);
             passARound();
         }
@@ -144,6 +142,7 @@ class FallingBehindTest {
 
     private void passARound() {
         node.host.link.sawEcho(node.host.peers.get(1), 20);
+        node.buffer.peersHaveCertified(node.graph.floor() + depth);
         node.buffer.sweep(true);
         for (int trip = 0; trip < 10; trip++) {
             node.host.pass(ROUND_MILLIS / 10);
