@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * ones, so a walk down through missing parents always reaches the bottom, however much lies on the way.
  */
 final class BufferedEvents {
-    private static final Comparator<BufferedEvent> BY_NAME = Comparator.comparing(
-            BufferedEvent::ref, ForkPermits.BY_SLOT);
+    private static final Comparator<BufferedEvent> BY_NAME =
+            Comparator.comparing(BufferedEvent::ref, ForkPermits.BY_SLOT);
 
     private final SlotTable<List<BufferedEvent>> bySlot;
     private final Rota<BufferedEvent> rota = new Rota<>();

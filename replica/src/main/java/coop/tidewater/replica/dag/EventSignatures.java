@@ -20,7 +20,11 @@ final class EventSignatures {
     private final Counters counters;
 
     EventSignatures(
-            Committee committee, SignatureChecks signatures, DrawTickets tickets, Reputation reputation, Counters counters) {
+            Committee committee,
+            SignatureChecks signatures,
+            DrawTickets tickets,
+            Reputation reputation,
+            Counters counters) {
         this.committee = committee;
         this.signatures = signatures;
         this.tickets = tickets;

@@ -132,7 +132,10 @@ public final class ForkDetector {
 
     /** The peer claims nothing of these forkers until it has seen their proofs. Many may show it some at once, so each shows few. */
     void showSome(int peer, BitSet creators) {
-        var some = new ArrayList<>(creators.stream().mapToObj(forkers::get).filter(forker -> clock.nowMillis() - forker.millis > LATE_MILLIS).toList());
+        var some = new ArrayList<>(creators.stream()
+                .mapToObj(forkers::get)
+                .filter(forker -> clock.nowMillis() - forker.millis > LATE_MILLIS)
+                .toList());
         Collections.shuffle(some, peers.random());
         some.stream().limit(CANDIDATES).forEach(forker -> peers.send(peer, new Message.ForkAlert(forker.proof)));
     }

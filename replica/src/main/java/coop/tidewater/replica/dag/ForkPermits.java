@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * ancestor of an honest node's events. No liar can spend an honest peer's allowance.
  */
 final class ForkPermits {
-    static final Comparator<EventRef> BY_SLOT = Comparator.comparingLong(EventRef::packedSlot).thenComparing(EventRef::hash);
+    static final Comparator<EventRef> BY_SLOT =
+            Comparator.comparingLong(EventRef::packedSlot).thenComparing(EventRef::hash);
 
     private final Roster roster;
     private final Tips tips;
@@ -118,7 +119,9 @@ final class ForkPermits {
 
     void pruneBelow(long floor) {
         backed.removeIf(event -> event.round() < floor);
-        claims.values().forEach(all -> all.headSet(new EventRef(Slot.pack(0, floor, 0), Hash.ZERO)).clear());
+        claims.values()
+                .forEach(all -> all.headSet(new EventRef(Slot.pack(0, floor, 0), Hash.ZERO))
+                        .clear());
         claims.values().removeIf(Set::isEmpty);
         allowances.values().forEach(allowance -> allowance.refundBelow(floor));
         allowances.values().removeIf(Allowance::isUnused);
@@ -129,6 +132,7 @@ final class ForkPermits {
     }
 
     private Allowance allowanceOf(int account) {
-        return allowances.computeIfAbsent(account, _ -> new Allowance(roster.size(), EventLimits.allowanceBytes(roster.size(), 1)));
+        return allowances.computeIfAbsent(
+                account, _ -> new Allowance(roster.size(), EventLimits.allowanceBytes(roster.size(), 1)));
     }
 }

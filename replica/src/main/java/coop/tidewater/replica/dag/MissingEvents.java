@@ -161,7 +161,9 @@ final class MissingEvents {
             missing = new MissingEvent(request, holder, clock.nowMillis());
             if (request.isExact()) {
                 byName.put(request.ref(), missing);
-                namedByRound.computeIfAbsent(request.round(), _ -> new LinkedHashSet<>()).add(missing);
+                namedByRound
+                        .computeIfAbsent(request.round(), _ -> new LinkedHashSet<>())
+                        .add(missing);
             } else {
                 bySlot.set(request.packedSlot(), missing);
             }
@@ -225,7 +227,9 @@ final class MissingEvents {
                 && event.isCompact()
                 && !event.isWantedInFull
                 && event.awaited.stream()
-                        .anyMatch(parent -> parent.isOpen && !namesOneEvent(parent) && clock.nowMillis() - parent.openedMillis > LATE_MILLIS);
+                        .anyMatch(parent -> parent.isOpen
+                                && !namesOneEvent(parent)
+                                && clock.nowMillis() - parent.openedMillis > LATE_MILLIS);
     }
 
     /** The event, if it is in the buffer and need not be pulled again. */

@@ -19,7 +19,11 @@ final class PackedNames extends AbstractList<EventRef> implements RandomAccess {
         var out = LongBuffer.allocate(WORDS * names.length);
         for (EventRef name : names) {
             Hash hash = name.hash();
-            out.put(name.packedSlot()).put(hash.first()).put(hash.second()).put(hash.third()).put(hash.fourth());
+            out.put(name.packedSlot())
+                    .put(hash.first())
+                    .put(hash.second())
+                    .put(hash.third())
+                    .put(hash.fourth());
         }
         words = out.array();
     }

@@ -42,7 +42,14 @@ final class ParentResolver {
     private long mismatchedMillis;
 
     ParentResolver(
-            Roster roster, Hashgraph graph, Tips tips, BufferedEvents buffered, MissingEvents missing, ForkPermits permits, Clock clock, Counters counters) {
+            Roster roster,
+            Hashgraph graph,
+            Tips tips,
+            BufferedEvents buffered,
+            MissingEvents missing,
+            ForkPermits permits,
+            Clock clock,
+            Counters counters) {
         this.roster = roster;
         this.graph = graph;
         this.tips = tips;
@@ -69,7 +76,9 @@ final class ParentResolver {
                 parents[i] = whole == null ? pruned.get(slot) : whole.parents().get(i);
                 areAllKnown &= parents[i] != null;
             } else {
-                parents[i] = whole == null ? graph.firstRef(slot) : heldName(whole.parents().get(i));
+                parents[i] = whole == null
+                        ? graph.firstRef(slot)
+                        : heldName(whole.parents().get(i));
                 absent += parents[i] == null ? 1 : 0;
             }
         }
@@ -78,7 +87,8 @@ final class ParentResolver {
         if (absent > 0) {
             if (awaitAbsent(child, parents)) {
                 wantInFullIf(
-                    isAcrossAFork(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child), child);
+                        isAcrossAFork(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child),
+                        child);
             }
             return null;
         }
@@ -134,8 +144,10 @@ final class ParentResolver {
     private boolean completeFromClaims(BufferedEvent child, EventRef[] firsts) {
         if (!permits.claimsOf(child.sender).isEmpty()) {
             List<Hash> hashes = Arrays.stream(firsts)
-                    .map(first ->
-                            tips.isForker(first.creator()) && permits.claimOf(child.sender, first.packedSlot()) instanceof EventRef claim ? claim : first)
+                    .map(first -> tips.isForker(first.creator())
+                                    && permits.claimOf(child.sender, first.packedSlot()) instanceof EventRef claim
+                            ? claim
+                            : first)
                     .map(EventRef::hash)
                     .toList();
             child.event = child.event.with(hashes).orElse(child.event);
@@ -211,7 +223,6 @@ final class ParentResolver {
         return true;
     }
 
-
     /** The event is below the floor, or about to be. */
     void keepName(EventRef event) {
         if (event.round() >= graph.floor() - tips.oldestParentRounds() && pruned.get(event.packedSlot()) == null) {
@@ -246,7 +257,9 @@ final class ParentResolver {
             }
             // A forker's event is of use only as an ancestor.
             int patienceMillis = tips.isForker(event.ref().creator()) ? STUCK_MILLIS : BUFFER_MILLIS;
-            if (clock.nowMillis() - event.arrivedMillis > patienceMillis && !event.isReady && !missing.isAwaited(event)) {
+            if (clock.nowMillis() - event.arrivedMillis > patienceMillis
+                    && !event.isReady
+                    && !missing.isAwaited(event)) {
                 buffered.remove(event);
             } else if (event.missing > 0) {
                 wantInFullIf(hasLostAParent(event) || isAcrossAFork(event), event);

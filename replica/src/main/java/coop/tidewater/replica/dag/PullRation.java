@@ -22,8 +22,12 @@ final class PullRation {
     private final Hashgraph graph;
     private final Peers peers;
     private final Clock clock;
-    private final double perSecond;
+    private final int rosterSize;
     private final Map<Integer, TokenBucket> byHolder = new HashMap<>();
+
+    /** To pull a gap brings a node back in half the time. One that has pulled the whole depth and is still behind cannot keep up. */
+    private final TokenBucket gaps = new TokenBucket();
+
     private long peersRound = -1;
 
     /** Since peers last certified a round. It is counted in sweeps, so a pause of this node's is not taken for their stall. */
@@ -33,7 +37,7 @@ final class PullRation {
         this.graph = graph;
         this.peers = peers;
         this.clock = clock;
-        this.perSecond = (double) RATIONED_PULLS_PER_SECOND / rosterSize;
+        this.rosterSize = rosterSize;
     }
 
     /** To be called in each sweep. */
@@ -46,8 +50,11 @@ final class PullRation {
         if (!isOfLittleUse(missing.request.round())) {
             return true;
         }
+        double perSecond = (double) RATIONED_PULLS_PER_SECOND / rosterSize;
         BitSet holders = missing.holders;
-        int payer = holders.isEmpty() ? missing.opener : holders.nextSetBit(peers.random().nextInt(holders.length()));
+        int payer = holders.isEmpty()
+                ? missing.opener
+                : holders.nextSetBit(peers.random().nextInt(holders.length()));
         return byHolder.computeIfAbsent(payer, _ -> new TokenBucket())
                 .take(1, clock.nowMillis(), perSecond, SAVED_SECONDS * perSecond);
     }
@@ -57,8 +64,13 @@ final class PullRation {
         if ((peers.link().isCongested() && stillMillis < STUCK_MILLIS) || round < peersRound - graph.depth()) {
             return true;
         }
-        // Blocks carry a node past a gap about as fast as it could walk down it. But if they stop, it may be needed.
+        if (stillMillis >= MOVING_MILLIS) {
+            return false;
+        }
         boolean isInAGap = graph.highestRound() < peersRound && round < peersRound - 1;
-        return stillMillis < MOVING_MILLIS && (isInAGap || peers.link().isLagging());
+        return peers.link().isLagging()
+                || (isInAGap
+                        && !gaps.take(
+                                1, clock.nowMillis(), RATIONED_PULLS_PER_SECOND, (double) graph.depth() * rosterSize));
     }
 }

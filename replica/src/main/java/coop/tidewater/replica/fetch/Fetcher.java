@@ -255,7 +255,9 @@ public final class Fetcher<K> {
 
     /** Asks for what is due, and returns when the next item will be. */
     public long tick() {
-        for (int left = FETCHES_PER_TICK; left > 0 && !schedule.isEmpty() && schedule.first().dueMillis <= clock.nowMillis(); left--) {
+        for (int left = FETCHES_PER_TICK;
+                left > 0 && !schedule.isEmpty() && schedule.first().dueMillis <= clock.nowMillis();
+                left--) {
             Request request = schedule.first();
             giveUpOn(request);
             reschedule(request, Math.max(1, tryAgain(request)));

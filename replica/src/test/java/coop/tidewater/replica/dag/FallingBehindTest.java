@@ -1,6 +1,7 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.EVENTS_PER_TICK;
+import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
 import static coop.tidewater.replica.Tuning.RATIONED_PULLS_PER_SECOND;
 import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** One node of a hundred that has missed the first rounds. Its work is counted, and not timed. */
 class FallingBehindTest {
     private static final int SEATS = 100;
-    private static final int MISSED_ROUNDS = 30;
+    private static final int MISSED_ROUNDS = 52;
     private static final int ROUND_MILLIS = 100;
 
     /** Each holder's part may be overdrawn once. */
@@ -54,17 +55,30 @@ class FallingBehindTest {
     }
 
     @Test
-    void blocksCarryItPastAGapOfWhichItPullsOnlyARation() {
+    void itPullsAGapAtOnce() {
+        hearOnlyOf(MISSED_ROUNDS);
+
+        assertThat(node.graph.highestRound()).isEqualTo(MISSED_ROUNDS);
+    }
+
+    @Test
+    void butLeavesTheNextToTheBlocks() {
+        useUpItsPullsForGaps();
+        long before = pulls();
+
         listenThroughTheDepth(_ -> true);
 
         assertThat(node.graph.highestRound()).isEqualTo(network.graph.highestRound());
         int atTheFront = 4 * SEATS;
-        assertThat(pulls()).isLessThanOrEqualTo(atTheFront + SAVED_PULLS + node.host.nowMillis() * RATIONED_PULLS_PER_SECOND / 1000);
+        assertThat(pulls() - before)
+                .isLessThanOrEqualTo(
+                        atTheFront + SAVED_PULLS + node.host.nowMillis() * RATIONED_PULLS_PER_SECOND / 1000);
     }
 
     /** Or it would never get ahead of the floor. */
     @Test
-    void butMeanwhileItPullsAllThatAThirdKeepFromIt() {
+    void meanwhileItPullsAllThatAThirdKeepFromIt() {
+        useUpItsPullsForGaps();
         listenThroughTheDepth(event -> event.creator() > node.roster.tolerated());
 
         assertThat(node.graph.highestRound()).isEqualTo(network.graph.highestRound());
@@ -72,10 +86,12 @@ class FallingBehindTest {
 
     @Test
     void ifNoBlocksComeItIsNeededAndPullsTheWholeGap() {
-        node.buffer.certifiedThrough(MISSED_ROUNDS - 3);
-        network.graph.eventsOf(MISSED_ROUNDS).forEach(this::push);
+        useUpItsPullsForGaps();
+        long untilMillis = node.host.nowMillis() + SLOW_MILLIS;
+        hearOnlyOf(MISSED_ROUNDS);
+        assertThat(node.graph.highestRound()).isNegative();
 
-        while (node.host.nowMillis() < SLOW_MILLIS) {
+        while (node.host.nowMillis() < untilMillis) {
             passARound();
         }
 
@@ -102,7 +118,9 @@ class FallingBehindTest {
         node.host.pass(STALL_MILLIS);
         Event lost = network.admitted.getFirst();
         network.graph.eventsOf(0).stream().skip(1).forEach(this::push);
-        network.admitted.stream().filter(event -> event.creator() > 80 && event.round() > 5).forEach(this::push);
+        network.admitted.stream()
+                .filter(event -> event.creator() > 80 && event.round() > 5)
+                .forEach(this::push);
 
         push(network.graph.eventsOf(1).get(1));
         node.host.pass(SWEEP_MILLIS / 2);
@@ -132,6 +150,18 @@ class FallingBehindTest {
         assertThat(node.graph.highestRound()).isEqualTo(network.graph.highestRound());
     }
 
+    private void hearOnlyOf(long round) {
+        node.buffer.certifiedThrough(round - 3);
+        network.graph.eventsOf(round).forEach(this::push);
+        for (int millis = ROUND_MILLIS; millis < MOVING_MILLIS; millis += ROUND_MILLIS) {
+            passARound();
+        }
+    }
+
+    private void useUpItsPullsForGaps() {
+        hearOnlyOf(depth + 5);
+    }
+
     private void listenThroughTheDepth(Predicate<Event> isPushed) {
         for (long round = MISSED_ROUNDS; round <= network.graph.highestRound(); round++) {
             node.buffer.certifiedThrough(round - 3);
@@ -159,7 +189,8 @@ class FallingBehindTest {
         for (TestNode.Sent sent : pulls) {
             for (EventRequest request : ((Message.Pull) sent.message()).wants()) {
                 if (network.graph.first(request.packedSlot()) instanceof Event event && request.isMetBy(event.ref())) {
-                    node.buffer.receive(sent.peer(), request.isExact() ? CompactEvent.whole(event) : CompactEvent.bare(event));
+                    node.buffer.receive(
+                            sent.peer(), request.isExact() ? CompactEvent.whole(event) : CompactEvent.bare(event));
                 }
             }
         }

@@ -110,7 +110,9 @@ class ForkSyncTest {
         node.buffer.certifiedThrough(node.graph.depth() + 1);
 
         assertThat(takenFrom(HONEST, List.of(fork))).isOne();
-        assertThat(node.admitted.getLast().parents()).isInstanceOf(PackedNames.class).isEqualTo(fork.parents());
+        assertThat(node.admitted.getLast().parents())
+                .isInstanceOf(PackedNames.class)
+                .isEqualTo(fork.parents());
     }
 
     @Test
