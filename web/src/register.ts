@@ -13,6 +13,7 @@ import { accountName } from "./names.ts";
 import { provePossession } from "./new-key.ts";
 import { foldName, isSameName } from "./payment-name.ts";
 import { queries, type Reading } from "./queries.ts";
+import type { Coop } from "./quotas.ts";
 import { PersonsName } from "./run-id.ts";
 import { ActionClosed } from "./setback.ts";
 import { type Account, type AccountCard, spendable } from "./state.ts";
@@ -24,6 +25,10 @@ const MAX_NAME_BYTES = 40;
 const REFERENCE = /^(.+) \(([0-9a-f]{16})\)$/;
 const ROWS_PER_EXCHANGE = 256;
 const EXCHANGES_AT_ONCE = 4;
+/** These go ahead. Whatever has all rows refused is then found before it uses up the steward's allowance for failures. */
+const FIRST_ROWS = 16;
+/** What an account takes of its co-op's budget. */
+const ACCOUNT_BYTES = 16n << 10n;
 const MAX_SIGNINGS = 4;
 /** A page must be able to respond meanwhile. */
 const KEYS_BETWEEN_PAUSES = 500;
@@ -95,7 +100,13 @@ export async function planRegister(
   const fresh = rows.filter(({ opened }) => !opened);
   const net = fresh.reduce((sum, { balance }) => sum + balance, 0n);
   const backed = fresh.reduce((sum, { balance, creditLimit }) => sum + larger(creditLimit, -balance), 0n);
-  const backing = (await client.readNewest([queries.coop(own.coop)], trying))[0]?.value?.backing;
+  const [coop] = await client.readNewest([queries.coop(own.coop)], trying);
+  const { backing, budget, usage } = (coop as Reading<Coop>).value;
+  const places = larger(0n, (budget.memory - usage.memory) / ACCOUNT_BYTES - 1n);
+  if (fresh.length > places)
+    throw refusal(
+      `the co-op's memory budget has room for ${places} more accounts. The operators can vote it a larger one`,
+    );
   const [room, unit] = [backing ? larger(0n, backing.ceiling - backing.backed) : 0n, await client.unit()];
   if (net > spendable(own))
     throw refusal(`the balances come to ${unit.format(net)}, and the steward can spend ${unit.format(spendable(own))}`);
@@ -224,10 +235,10 @@ export async function inviteRegister(
     const noteOutcome = ({ verdict, created: account }: Outcome, at: number) => {
       const row = some[at] as Numbered;
       if (verdict === "done") return note(row, account as bigint, "waiting");
-      const known = account ?? row.opened?.account;
-      if (known === undefined)
-        throw new Error(`it has stopped at ${row.name}: ${verdict}. A repeat goes on from there`);
-      return lookUp([{ ...row, opened: { account: known, key: (offers[at] as Offer).newKey.key } }]);
+      if (row.opened) return lookUp([row]);
+      const reason =
+        verdict === "already enrolled" ? "another run of this register has just opened that account" : verdict;
+      throw new Error(`it has stopped at ${row.name}: ${reason}. A repeat goes on from there`);
     };
     await Promise.all((await perform(offers)).map(async (outcome, at) => noteOutcome(outcome, at)));
   };
@@ -279,7 +290,8 @@ async function performer(steward: Member, count: number, trying: Trying) {
 
 /** After a failure it begins no more. */
 async function inExchanges<T>(items: readonly T[], work: (some: readonly T[]) => Promise<void>): Promise<void> {
-  let next = 0;
+  if (items.length > 0) await work(items.slice(0, FIRST_ROWS));
+  let next = FIRST_ROWS;
   const worker = async () => {
     while (next < items.length) {
       next += ROWS_PER_EXCHANGE;

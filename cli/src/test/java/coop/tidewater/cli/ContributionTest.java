@@ -49,6 +49,18 @@ class ContributionTest {
     }
 
     @Test
+    void aNetworkIsFoundedInTheUnitThatItNames() throws IOException {
+        String settings = "name = Four\ntime = 2026-01-01T00:00:00Z\nunit = hour/hours/h\n";
+        write("own0/members.csv", "member;code;balance;steward\nAda;" + code() + ";1,25 h;yes\n");
+        write("shared/network.conf", settings);
+        assertThat(terminal.fails("coop0", "coop contribute @own0 --share @shared"))
+                .contains("needs its decimals");
+        write("shared/network.conf", settings + "decimals = 3\n");
+        terminal.succeeds("coop0", "coop contribute @own0 --share @shared");
+        assertThat(found(0)).contains("1 members, 1.250 hours", hashIn(found(3)));
+    }
+
+    @Test
     void aSheetForAllCoopsGivesEachOnlyItsOwnNames() throws IOException {
         write("shared/members.csv", members("Ada Park,0," + code() + ",500,yes\n"));
         assertThat(found(0)).contains("every founder can read", hashIn(found(3)));

@@ -2,12 +2,18 @@ package coop.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Statement;
 import coop.tidewater.client.StatementProof;
 import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -17,6 +23,8 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -161,6 +169,62 @@ class MoneyTest {
         network.succeeds("credit limit ann 0 --as steward");
         assertThat(network.succeeds("credit show steward"))
                 .contains("owed 250.00 EUR", "backs 250.00 EUR, of a ceiling of 300.00 EUR");
+    }
+
+    @Test
+    void noProofPassesThatEndsTooSoonAtEitherEnd() throws IOException {
+        network.fails("pay 6-80 0.01 --as operator1 --reference hidden");
+        long position =
+                Long.parseLong(network.fails("pay 6-80 0.02 --as operator1").split("[ :]")[1]);
+        try (var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            client.haveSeen(position);
+            Hash id = client.verifier().network();
+            Answer busy = client.answer(new Query.OfAccount(5)).join();
+            Answer idle = client.answer(new Query.OfAccount(7)).join();
+            long idleMillis = idle.anchor().header().timeMillis();
+            assertThat(StatementProof.verify(
+                                    headOfProof(client, 7, idleMillis + 1, idle).toBytes(), id)
+                            .statement()
+                            .entries())
+                    .isEmpty();
+            assertThatThrownBy(() -> StatementProof.verify(
+                            headOfProof(client, 7, idleMillis + 2, idle).toBytes(), id))
+                    .hasMessageContaining("before the period's end");
+
+            Encoder withoutLines = headOfProof(client, 5, busy.anchor().header().timeMillis(), busy)
+                    .flag(true);
+            busy.anchor().encode(withoutLines);
+            assertThatThrownBy(() -> StatementProof.verify(withoutLines.toBytes(), id))
+                    .hasMessageContaining("left out");
+        }
+    }
+
+    private static Encoder headOfProof(LedgerClient client, long account, long untilMillis, Answer end) {
+        var out = new Encoder().text("commons/statement/1");
+        client.verifier().genesis().orElseThrow().encode(out);
+        end.encode(out.varint(0).varint(account).varint(0).varint(untilMillis).text("UTC"));
+        return out;
+    }
+
+    @Test
+    void twoRunsOfARegisterAtOnceLeaveTheStewardAbleToFinish() throws IOException {
+        network.succeeds("key new second");
+        network.succeeds("roster appoint-steward second --as operator2");
+        Files.write(
+                folder.resolve("many.csv"),
+                IntStream.rangeClosed(0, 200)
+                        .mapToObj(row -> row == 0 ? "name" : "Member " + row)
+                        .toList());
+        String invite = "link invite @many.csv --as second";
+        Runnable run = () -> new Terminal(folder).run("net", invite);
+        CompletableFuture.allOf(
+                        CompletableFuture.runAsync(run, Thread::startVirtualThread),
+                        CompletableFuture.runAsync(run, Thread::startVirtualThread))
+                .join();
+
+        assertThat(network.succeeds(invite)).contains("200 waiting");
+        assertThat(network.succeeds("list accounts 2")).contains("all 202 of");
+        assertThat(network.succeeds("status --account second")).containsPattern("failures [^(]*\\([01]%\\)");
     }
 
     /** From a folder that knows no node. */

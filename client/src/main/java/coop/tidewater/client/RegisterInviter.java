@@ -10,18 +10,21 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -37,7 +40,14 @@ import java.util.stream.IntStream;
  * @param secret the links follow from it. Keep the first, to go on after a change of keys
  */
 public record RegisterInviter(LedgerClient client, Member steward, Hash secret, List<String> nodes, Duration life) {
-    private static final int OPEN_AT_ONCE = 2_048;
+    private static final int OPEN_AT_ONCE = 1_024;
+
+    /** These go ahead. Whatever has all rows refused is then found before it uses up the steward's allowance for failures. */
+    private static final int FIRST_ROWS = 16;
+
+    /** What an account takes of its co-op's budget. */
+    private static final long ACCOUNT_BYTES = 16 << 10;
+
     private static final int MAX_SIGNINGS = 4;
 
     public enum Status {
@@ -65,22 +75,27 @@ public record RegisterInviter(LedgerClient client, Member steward, Hash secret, 
         Map<Integer, Long> opened = check(register, tickets);
         var invited = new Invited[rows.size()];
         int[] done = {0};
+        Consumer<Collection<Integer>> settle = some -> some.stream()
+                .gather(Gatherers.mapConcurrent(
+                        OPEN_AT_ONCE,
+                        row -> Map.entry(
+                                row,
+                                opened.get(row) instanceof Long account
+                                        ? lookUp(account, rows.get(row), tickets.get(row))
+                                        : open(register, rows.get(row), tickets.get(row)))))
+                .forEach(result -> {
+                    invited[result.getKey()] = result.getValue();
+                    progress.accept(++done[0]);
+                });
+        settle.accept(opened.keySet());
         // The debts come first, since they pay the steward.
         for (boolean isDebt : List.of(true, false)) {
-            IntStream.range(0, rows.size())
-                    .filter(row -> (rows.get(row).balance() < 0) == isDebt)
+            List<Integer> all = IntStream.range(0, rows.size())
+                    .filter(row -> !opened.containsKey(row) && (rows.get(row).balance() < 0) == isDebt)
                     .boxed()
-                    .gather(Gatherers.mapConcurrent(
-                            OPEN_AT_ONCE,
-                            row -> Map.entry(
-                                    row,
-                                    opened.get(row) instanceof Long account
-                                            ? lookUp(account, rows.get(row), tickets.get(row))
-                                            : open(register, rows.get(row), tickets.get(row)))))
-                    .forEach(result -> {
-                        invited[result.getKey()] = result.getValue();
-                        progress.accept(++done[0]);
-                    });
+                    .toList();
+            int first = Math.min(FIRST_ROWS, all.size());
+            List.of(all.subList(0, first), all.subList(first, all.size())).forEach(settle);
         }
         return List.of(invited);
     }
@@ -151,6 +166,11 @@ public record RegisterInviter(LedgerClient client, Member steward, Hash secret, 
         Coop coop =
                 client.readNewest(new Query.OfCoop(own.coop())).join().value().orElseThrow();
         long room = Math.max(0, coop.backing().room());
+        long places = Math.max(0, (coop.budget().memory().bytes() - coop.usage().of(Quota.MEMORY)) / ACCOUNT_BYTES - 1);
+        require(
+                rows.size() <= places,
+                "the co-op's memory budget has room for " + places
+                        + " more accounts. The operators can vote it a larger one");
         require(
                 net <= own.spendable(),
                 "the balances come to " + unit.format(net) + ", and the steward can spend "
@@ -168,10 +188,14 @@ public record RegisterInviter(LedgerClient client, Member steward, Hash secret, 
                 row.balance(),
                 row.creditLimit(),
                 register.referenceFor(ticket.publicKey())));
-        long account = outcome.created()
-                .orElseThrow(() -> new IllegalStateException("it has stopped at " + row.name() + ", because "
-                        + outcome.verdict().reason() + ". A repeat goes on from there"));
-        return outcome.succeeded() ? waiting(account, row, ticket) : lookUp(account, row, ticket);
+        if (!outcome.succeeded()) {
+            String reason = outcome.verdict() == Verdict.ALREADY_ENROLLED
+                    ? "another run of this register has just opened that account"
+                    : outcome.verdict().reason();
+            throw new IllegalStateException(
+                    "it has stopped at " + row.name() + ", because " + reason + ". A repeat goes on from there");
+        }
+        return waiting(outcome.created().orElseThrow(), row, ticket);
     }
 
     /** Another of the steward's devices may use a number first. */

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -105,6 +108,18 @@ class CreditTest {
         limit(1, 300);
         assertThat(vote(new Change.Remove(Town.COOP))).isEqualTo(Verdict.DONE);
         assertThat(List.of(pay(1, 3, 101), pay(1, 3, 100))).containsExactly(Verdict.INSUFFICIENT_FUNDS, Verdict.DONE);
+    }
+
+    @Test
+    void aClosedAccountGetsNoCredit() {
+        limit(1, 300);
+        verdictOf(
+                1,
+                new Operation.Vote(
+                        1, new Motion.Grant(new Mandate.Departure(Town.keyOf(1).publicKey(), OptionalInt.empty()))));
+        assertThat(verdictOf(1, new Depart(1, OptionalInt.empty()))).isEqualTo(Verdict.DONE);
+        assertThat(limit(1, 300)).isEqualTo(Verdict.ACCOUNT_CLOSED);
+        assertThat(backed()).isZero();
     }
 
     @Test

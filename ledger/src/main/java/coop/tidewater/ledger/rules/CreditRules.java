@@ -33,20 +33,22 @@ final class CreditRules {
 
     static boolean canPay(Account payer, long amount, Records records) {
         return amount <= Math.max(0, payer.balance())
-                || (amount <= payer.spendable()
-                        && records.coops()
-                                        .get(payer.coop())
-                                        .orElseThrow()
-                                        .backing()
-                                        .room()
-                                >= 0
-                        && !records.governance().hasLeft(payer.coop()));
+                || (amount <= payer.spendable() && mayLend(payer.coop(), records));
+    }
+
+    private static boolean mayLend(int coop, Records records) {
+        CoopCredit backing = records.coops().get(coop).orElseThrow().backing();
+        return backing.room() >= 0 && !records.governance().hasLeft(coop);
     }
 
     Verdict setLimit(ActingAccount steward, SetCreditLimit wanted) {
         Account account = records.accounts().get(wanted.account()).orElse(null);
         if (account == null || account.coop() != steward.account().coop()) {
             return account == null ? Verdict.NO_SUCH_ACCOUNT : Verdict.ANOTHER_COOP;
+        }
+        // Nobody could pay its debt in.
+        if (account.isClosed()) {
+            return Verdict.ACCOUNT_CLOSED;
         }
         Optional<CreditLine> line = CreditLine.of(wanted.limit(), account.balance(), steward.number());
         if (!fits(account, line)) {
