@@ -1,12 +1,17 @@
 package coop.tidewater.node;
 
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.Vouch;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -198,10 +203,22 @@ final class ReplicaLoop implements Mesh.Listener {
             }
             long waitedMillis = replicaClock.nowMillis() - postedMillis;
             lifecycle.heard(peer, waitedMillis);
-            if (inputs.size() < SHED_FROM_INPUTS || !replica.sheds(message, waitedMillis)) {
+            if (isStale(message, replicaClock.nowMillis() - postedMillis)) {
+                replica.counters().add(Mark.MESSAGES_SHED);
+            } else {
                 tap.receive(replica, peer, message);
             }
             handled.run();
         });
+    }
+
+    /** The rounds of such gossip are over, and come more cheaply as blocks. If they are not, it is fetched like what a broken link has lost. */
+    boolean isStale(Message message, long waitedMillis) {
+        return waitedMillis > STUCK_MILLIS
+                && inputs.size() >= SHED_FROM_INPUTS
+                && switch (message) {
+                    case CompactEvent _, Vouch _, Message.Inventory _, Message.Pull _, Message.ReferredPull _ -> true;
+                    default -> false;
+                };
     }
 }

@@ -3,7 +3,10 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.wire.Message;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaLoopTest {
@@ -30,5 +33,17 @@ class ReplicaLoopTest {
 
         assertThat(seen.nowMillis()).isEqualTo(5);
         assertThat(seen.nowMillis()).isEqualTo(5);
+    }
+
+    @Test
+    void onlyOldGossipInALongQueueIsShed() {
+        var gossip = new Message.Pull(0, List.of());
+        assertThat(loop.isStale(gossip, 60_000)).as("after a pause").isFalse();
+
+        IntStream.range(0, 10_000).forEach(_ -> loop.received(1, gossip, () -> {}));
+
+        assertThat(loop.isStale(gossip, 3_000)).isTrue();
+        assertThat(loop.isStale(gossip, 1_000)).isFalse();
+        assertThat(loop.isStale(new Message.Declined(1), 60_000)).isFalse();
     }
 }

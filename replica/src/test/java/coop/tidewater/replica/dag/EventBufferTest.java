@@ -119,6 +119,22 @@ class EventBufferTest {
         assertThat(behind.admitted).containsExactlyInAnyOrderElementsOf(holder.admitted);
     }
 
+    /** All its peers would walk down that chain, a round trip for each event. */
+    @Test
+    void aChainThatIsPushedAllAtOnceIsNotBuiltOnUnlessPeersHadItBefore() {
+        parts.growTo(3);
+        for (int round = 1; round <= 3; round++) {
+            assertThat(parts.tips.mayChoose(LIAR)).isTrue();
+            buffer.receive(LIAR, CompactEvent.bare(parts.make(LIAR, round)));
+        }
+        assertThat(parts.tips.mayChoose(LIAR)).isFalse();
+
+        var repaired = new TestGraph(SEATS);
+        admitted.forEach(event -> repaired.buffer.receive(event.creator() % LIAR, CompactEvent.bare(event)));
+        admitted.forEach(event -> repaired.buffer.receive(event.creator(), CompactEvent.bare(event)));
+        assertThat(repaired.tips.mayChoose(LIAR)).isTrue();
+    }
+
     @Test
     void aSenderWithoutRoomCannotPutOutAWaitingEventBySendingItInFull() {
         Event parent = parts.make(LIAR, 0);
