@@ -226,6 +226,10 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [651](651-the-ration-of-touches.md) Who may touch the trees
 - [652](652-a-share-for-each-account.md) One quota for the state, and a share for each account
 - [653](653-a-treasurys-invoice.md) A treasury pays one invoice
+- [760](760-the-unit.md) A unit with decimals, and amounts as people write them
+- [761](761-mutual-credit.md) Mutual credit
+- [762](762-a-statement-with-its-proof.md) A saved statement and its proof
+- [763](763-a-register-of-names.md) A register of names becomes invitations
 - [770](770-claims.md) Claims: invoices, missed rents and refunds
 - [771](771-moving-and-closing.md) Moving and closing an account
 - [640](640-a-request-paid-under-version-1.md) A request that was paid under version 1 is found on the statement
