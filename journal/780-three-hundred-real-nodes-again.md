@@ -8,3 +8,29 @@
 2. Why is the wait 725 / 1,344 ms even at 8,000 actions a second? Repeats spoilt the stages' figures. They are now left out of the sample.
 
 One machine cannot say: the collapse has shown only among 300 real nodes, which take some 700 cores. One run answers both: `crashes.json` with 40 s more of healthy peak before its first fault, on 150 machines.
+
+The set-up was that of 691, with client machines of 8 cores. The hosts kept back 0.4, 2.8, 4.7 and 21% of the processor (p10, p50, p90, worst). **It collapsed again.** The first client machine had given up 127,000 actions when its log ends, and the run was cut before any record was written.
+
+| | 8,000 a second | 40,000 |
+|---|---|---|
+| The median node's cores | 1.9 | 2.66 |
+| The median machine's, of 8 | 5.5 | 6.8 |
+| A round, ms | 114 | 174 |
+| In the mempool, p50 / p99 | 67 / 198 | 430 / 4,606 |
+| Ordering | 475 / 788 | 933 / 1,993 |
+| Applying | 36 / 139 | 775 / 9,039 |
+| Certifying | 90 / 177 | 416 / 3,805 |
+
+The livelock was gone. Behind it lay these:
+
+1. **The healthy peak filled the machines.** Most of the cost was there at a fifth of the load already, so it goes with rounds, not actions. A machine handled 28,000 packets a second ([781](781-collectors-of-shares.md)).
+2. **A ledger that lagged put its node out of the graph.** With 201 nodes left, three such nodes held all rounds up for 20 s, on idle machines.
+3. **With 900 MB waiting, 22,000 actions a second were carried,** by nodes that used 1.5 cores. The window that releases actions swung between shut and wide open.
+4. **Restarted nodes took 15 to 25 s to open,** and some 80 never caught up.
+5. **Links were opened 1,000 to 6,000 times a second.**
+6. **The runner was part of the load.** It read 335 KB of metrics from every node each second, and a third of its clients' thread went to choosing among 300 nodes.
+
+## The second run
+
+**The question,** written before the run. Each of those six now has a mend, and the simulator has been fitted to the first run. Do the machines have room at the peak now, and does the network come through the faults?
+Every run so far has shown causes that the simulator had not, so only the same 300 real nodes can say. It is the same run again.
