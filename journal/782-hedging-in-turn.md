@@ -13,3 +13,6 @@ Simulated: `withhold` at 100 nodes with the library, a peak of 8 s, one seed.
 | **Four, 150 ms apart** | 2,114 | 0.9 |
 
 Where the whole network takes 1.2 to 1.6 s it sends four repeats in place of two. So the next pair waits twice as long as before.
+
+**A first copy at a stuck node.** In `blip` at 100 busy simulated nodes, 15 actions were given up whose first copy lay at a node with 10 Mbit/s. Twenty others each refused one repeat, since a repeat is overdue only where it was seen before.
+Asking one of them again would have needed a new rule. Instead the library now sends another first copy after 6 s, in place of 30, and doubles that.

@@ -9,6 +9,7 @@ const DEFAULT_PATIENCE_MILLIS = 60_000;
 const SILENT_TRY_MILLIS = 5_000;
 const LONGEST_TRY_MILLIS = 40_000;
 const FIRST_COPY_MILLIS = 30_000;
+const FIRST_PATIENCE_MILLIS = 6_000;
 /** So many nodes are asked however little patience there is. */
 const LEAST_NODES_ASKED = 8;
 /** If this many have only a second best to offer, one of them is very likely honest. */
@@ -87,6 +88,7 @@ class Attempts<T> {
   #searchUntil = Infinity;
   /** A busy node refuses repeats, so an action always gets another first copy once this has failed, or is too old. */
   #firstCopy: { readonly node: number; readonly sent: number } | undefined;
+  #firstCopyMillis = FIRST_PATIENCE_MILLIS;
   #secondBest: SecondBest | undefined;
   #last: Setback | undefined;
   #won: { readonly value: T } | undefined;
@@ -151,7 +153,8 @@ class Attempts<T> {
     const endAfter = (millis: number) =>
       setTimeout(() => attempt.limit.abort(new DOMException(`nothing within ${millis} ms`, "TimeoutError")), millis);
     const [silent, longest] = [endAfter(SILENT_TRY_MILLIS * (1 + this.#asked.size)), endAfter(LONGEST_TRY_MILLIS)];
-    const isRepeat = this.#firstCopy !== undefined && now() - this.#firstCopy.sent < FIRST_COPY_MILLIS;
+    const isRepeat = this.#firstCopy !== undefined && now() - this.#firstCopy.sent < this.#firstCopyMillis;
+    if (!isRepeat && this.#firstCopy) this.#firstCopyMillis = Math.min(2 * this.#firstCopyMillis, FIRST_COPY_MILLIS);
     if (!isRepeat) this.#firstCopy = { node, sent: now() };
     const onTaken = () => {
       clearTimeout(silent);
