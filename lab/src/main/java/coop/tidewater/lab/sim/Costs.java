@@ -24,6 +24,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     /** The replica's thread, for each turn. */
     static final double TICK = 40;
 
+    /** The replica's thread, for any message. */
+    static final double HEARING = 5;
+
     /** The replica's thread, to take a client's action and later to settle it. */
     static final double SUBMISSION = 4;
 
@@ -48,8 +51,11 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
 
     static final double LOG_APPEND = 16;
 
-    /** The ledger's disk, for each action. */
+    /** The ledger's disk and the coding of history, for each action. */
     static final double STORING = 5;
+
+    /** The threads that fetch ahead and hash beside the one that applies, for each action. */
+    static final double HELPING_TO_APPLY = 3.7;
 
     /** The optimising compiler, after a restart under load. */
     static final double COMPILING = 8e6;

@@ -17,11 +17,11 @@ enum Hosting {
     /** The share of the processor that the host keeps back, at each of those quantiles of the machines. */
     private static final double[] STOLEN_SHARES = {0, 0.01, 0.04, 0.10, 0.19, 0.32, 0.43};
 
-    /** What the kernel and the virtual network take beside the node. */
-    private static final double SYSTEM_CORES = 0.65;
+    private static final double PACKET_MICROS = 85;
+    private static final double WAKE_UP_MICROS = 6_000;
 
     Contention drawContention(RandomGenerator random) {
-        return this == QUIET ? Contention.NONE : new Contention(stolenShareAt(random.nextDouble()), SYSTEM_CORES);
+        return this == QUIET ? Contention.NONE : new Contention(stolenShareAt(random.nextDouble()), PACKET_MICROS, WAKE_UP_MICROS);
     }
 
     static double stolenShareAt(double quantile) {

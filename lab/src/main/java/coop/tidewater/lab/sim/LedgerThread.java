@@ -14,6 +14,7 @@ final class LedgerThread {
     private final SignatureThreads signatures;
     private final ThreadPool writer;
     private final ThreadPool disk;
+    private final ThreadPool helpers;
     private long nextRank;
 
     /** A snapshot has taken the place of the blocks that were asked for before this. */
@@ -23,6 +24,7 @@ final class LedgerThread {
         this.costs = costs;
         this.signatures = signatures;
         writer = new ThreadPool(processor, 1, false);
+        helpers = new ThreadPool(processor, 1, false);
         disk = new ThreadPool(processor, 1, false);
     }
 
@@ -35,11 +37,15 @@ final class LedgerThread {
         run(0, then);
     }
 
-    private void runUnlessSkipped(long rank, double workMicros, Runnable then) {
+    private void runUnlessSkipped(long rank, long actions, double workMicros, Runnable then) {
         writer.run(rank, new ThreadPool.Job() {
             @Override
             public double begin() {
-                return rank < restoredRank ? ThreadPool.CANCELLED : workMicros;
+                if (rank < restoredRank) {
+                    return ThreadPool.CANCELLED;
+                }
+                helpers.run(0, actions * Costs.HELPING_TO_APPLY, () -> {});
+                return workMicros;
             }
 
             @Override
@@ -72,12 +78,13 @@ final class LedgerThread {
                 writer.run(rank, costs.paying(payments), storing(payments, paid));
             }
         };
-        runUnlessSkipped(rank, costs.applying(items), storing(items, () -> then.accept(paying)));
+        runUnlessSkipped(rank, items, costs.applying(items), storing(items, () -> then.accept(paying)));
     }
 
     void replay(long actions, long payments, Runnable then) {
         runUnlessSkipped(
                 nextRank++,
+                actions,
                 costs.applying(actions) + costs.paying(payments) + actions * Costs.ACTION_PARSING,
                 storing(actions + payments, then));
     }

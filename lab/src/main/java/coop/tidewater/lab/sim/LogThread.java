@@ -58,7 +58,7 @@ final class LogThread {
         processor.spend(
                 writing.size() * Costs.LOG_APPEND,
                 false,
-                () -> processor.later(costs.syncMicros(machine.random()), () -> {
+                () -> processor.later(costs.syncMicros(machine.random()) + processor.drawWakeUpMicros(1), () -> {
                     List<NodeLog.Admitted> events = writing.stream()
                             .filter(NodeLog.Admitted.class::isInstance)
                             .map(NodeLog.Admitted.class::cast)

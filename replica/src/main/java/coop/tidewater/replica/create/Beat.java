@@ -1,5 +1,7 @@
 package coop.tidewater.replica.create;
 
+import coop.tidewater.protocol.roster.Roster;
+import static coop.tidewater.replica.Tuning.STRAGGLER_FACTOR;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -23,19 +25,27 @@ final class Beat {
         final long[] madeMillis;
         int count;
 
+        /** Ascending. Forks can fill it early, which only makes the round seem quick. */
+        final long[] admittedMillis;
+
+        int admittedCount;
+
         Times(int rosterSize) {
             madeMillis = new long[rosterSize];
+            admittedMillis = new long[rosterSize];
         }
     }
 
     private final int rosterSize;
+    private final int supermajority;
     private final NavigableMap<Long, Times> byRound = new TreeMap<>();
 
     /** For each creator, the least by which its events have arrived after the time that they state. */
     private final long[] offsetsMillis;
 
-    Beat(int rosterSize) {
-        this.rosterSize = rosterSize;
+    Beat(Roster roster) {
+        this.rosterSize = roster.size();
+        this.supermajority = roster.supermajority();
         this.offsetsMillis = new long[rosterSize];
         Arrays.fill(offsetsMillis, Long.MAX_VALUE / 2);
     }
@@ -68,6 +78,38 @@ final class Beat {
             }
             known.madeMillis[place] = madeMillis;
         }
+    }
+
+    void admitted(long round, long nowMillis) {
+        Times known = byRound.get(round);
+        if (known != null && known.admittedCount < rosterSize) {
+            known.admittedMillis[known.admittedCount++] = nowMillis;
+        }
+    }
+
+    /** Whether as many events have come as in either of the two rounds before. There is then nothing to leave time for. */
+    boolean isComplete(long round) {
+        return admittedCount(round) >= Math.max(admittedCount(round - 1), admittedCount(round - 2));
+    }
+
+    private int admittedCount(long round) {
+        Times known = byRound.get(round);
+        return known == null ? 0 : known.admittedCount;
+    }
+
+    /** From the round's start until the last of its events came that was no straggler. Empty until a supermajority have. */
+    OptionalLong reachOf(long round) {
+        Times known = byRound.get(round);
+        int last = supermajority - 1;
+        if (known == null || Math.min(known.count, known.admittedCount) <= last) {
+            return OptionalLong.empty();
+        }
+        long startMillis = startOf(round).orElseThrow();
+        double timelyMillis = STRAGGLER_FACTOR * (double) (known.admittedMillis[last] - startMillis);
+        while (last + 1 < known.admittedCount && known.admittedMillis[last + 1] - startMillis <= timelyMillis) {
+            last++;
+        }
+        return OptionalLong.of(known.admittedMillis[last] - startMillis);
     }
 
     void forgetBelow(long round) {

@@ -1,14 +1,18 @@
 package coop.tidewater.replica.host;
 
-import static coop.tidewater.replica.Tuning.REACH_SHARE;
-import static coop.tidewater.replica.Tuning.SMOOTHING;
-import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
-
-import java.util.ArrayDeque;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
 
 /**
- * The time between this node's events, which follows the network's distances and the replica's own queue. Most of that thread's work is per event and not per
- * action, so fewer and larger events relieve it. They would not relieve the rest of the machine, whose load therefore does not count.
+ * How long a round should last. Each node wants the longest of three times, and all go by the middle of what their peers want:
+ *
+ * <ul>
+ *   <li>what events take to come, or the votes split;
+ *   <li>what keeps its own replica's queue short;
+ *   <li>what leaves a supermajority the processor time to keep their ledgers up with the order.
+ * </ul>
+ *
+ * Half of a node's work is per event and not per action, so fewer and larger events relieve it at no cost in goodput.
  */
 public final class Tempo {
     /** Below full, since a node's events also cost its peers, whose processors may be slower. */
@@ -22,65 +26,73 @@ public final class Tempo {
     /** So few events in the whole network cost too little to be worth saving. */
     private static final double FEW_EVENTS_PER_SECOND = 1_500;
 
-    /** Fuller events make rounds longer in turn, so they follow those only up to this many times the time that was meant. */
-    private static final long LONGEST_ROUND_STEPS = 2;
+    /** A ledger that keeps up applies a round in less than the round lasted, so longer rounds cannot feed their own cause. */
+    private static final double LAG_SHARE = 0.5;
 
-    private static final int CLAIMS_KEPT = 30;
+    private static final int WISHES_KEPT = 15;
+    private static final int ROUNDS_KEPT = 9;
 
-    /** The median round trips that peers have lately claimed. If each node went by its own, the far ones would be the last to step. */
-    private final ArrayDeque<Long> claimsMillis = new ArrayDeque<>();
+    /** If each node went by its own, the far ones would be the last to step. */
+    private final TrimmedMean wishesMillis = new TrimmedMean(WISHES_KEPT);
 
-    private double reachMillis;
-    private double roundMillis;
+    private final TrimmedMean reachMillis = new TrimmedMean(ROUNDS_KEPT);
+    private final TrimmedMean lagMillis = new TrimmedMean(ROUNDS_KEPT);
+    private final TrimmedMean lengthMillis = new TrimmedMean(ROUNDS_KEPT);
     private double quickestMillis = 1;
     private double slowestMillis = 1;
-    private double eventMillis = 1;
+    private double easyMillis = 1;
 
     public void keep(Pace pace, int rosterSize) {
         quickestMillis = pace.eventMillis();
         slowestMillis = Math.max(
                 Math.max(quickestMillis, Pace.usualEventMillis(rosterSize)), 1000 * rosterSize / FEW_EVENTS_PER_SECOND);
-        eventMillis = Math.clamp(eventMillis, quickestMillis, slowestMillis);
+        easyMillis = Math.clamp(easyMillis, quickestMillis, slowestMillis);
     }
 
     public void wasBusy(double share, long forMillis) {
         double perSecond = share > EASY_SHARE ? SLOWING_PER_SECOND : QUICKENING_PER_SECOND;
         double factor = Math.exp(perSecond * (share - EASY_SHARE) * forMillis / 1000);
-        eventMillis = Math.clamp(eventMillis * factor, quickestMillis, slowestMillis);
+        easyMillis = Math.clamp(easyMillis * factor, quickestMillis, slowestMillis);
     }
 
-    /** It goes by the middle third of the claims. Slow peers cannot stretch a round beyond a sweep by this. */
-    public void heardOfRoundTrip(long medianMillis) {
-        claimsMillis.addLast(medianMillis);
-        if (claimsMillis.size() > CLAIMS_KEPT) {
-            claimsMillis.removeFirst();
-        }
-        int third = claimsMillis.size() / 3;
-        double usualMillis = claimsMillis.stream()
-                .mapToDouble(Long::doubleValue)
-                .sorted()
-                .skip(third)
-                .limit(claimsMillis.size() - 2L * third)
-                .average()
-                .orElseThrow();
-        reachMillis = Math.min(SWEEP_MILLIS, REACH_SHARE * usualMillis);
+    /** All of a round's events but the stragglers had come so long after it began. */
+    public void sawRoundArrive(long millis) {
+        reachMillis.add(millis);
+    }
+
+    /** The network's certificates are so far behind the order. */
+    public void sawLag(long millis) {
+        lagMillis.add(millis);
     }
 
     public void sawRoundLast(long millis) {
-        roundMillis += (Math.min(millis, LONGEST_ROUND_STEPS * eventMillis()) - roundMillis) / SMOOTHING;
+        lengthMillis.add(millis);
     }
 
-    /** How long rounds do last, and so how much an event must carry. With few seats to spare they wait for the slowest. */
-    public int roundMillis() {
-        return Math.max(eventMillis(), (int) roundMillis);
+    /** What this node tells its peers. */
+    public long wishMillis() {
+        return Math.round(Math.max(reachMillis.get(), relievingMillis()));
     }
 
-    /** What it would be with an empty queue. That is about the same at every node. */
+    private double relievingMillis() {
+        return Math.clamp(LAG_SHARE * lagMillis.get(), easyMillis, slowestMillis);
+    }
+
+    /** For a round whose events have all come. */
     public int leastMillis() {
-        return (int) Math.max(quickestMillis, reachMillis);
+        return (int) Math.min(relievingMillis(), eventMillis());
+    }
+
+    public void heardOfWish(long millis) {
+        wishesMillis.add(Math.min(millis, Math.max(OVERDUE_MILLIS, (long) slowestMillis)));
     }
 
     public int eventMillis() {
-        return (int) Math.max(eventMillis, reachMillis);
+        return (int) Math.max(quickestMillis, wishesMillis.get());
+    }
+
+    /** How long rounds do last, and so how much an event must carry, up to what peers take on its creator's word. */
+    public int roundMillis() {
+        return (int) Math.max(eventMillis(), Math.min(lengthMillis.get(), LATE_MILLIS));
     }
 }

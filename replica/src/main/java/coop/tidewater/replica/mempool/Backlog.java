@@ -32,7 +32,7 @@ final class Backlog {
 
     private static final FairShare MINOR = FairShare.equal("minor");
 
-    final ReleaseWindow window = new ReleaseWindow();
+    final ReleaseRate release = new ReleaseRate();
     private final FairQueue<Outgoing> lines = new FairQueue<>();
     private final SequencedSet<Outgoing> byAge = new LinkedHashSet<>();
     private final Map<Integer, Long> costByCoop = new HashMap<>();
@@ -76,24 +76,18 @@ final class Backlog {
     /** One that still stands in its line is held until it leaves, since a member can have any number expire there. */
     void settled(Outgoing outgoing) {
         outgoing.isSettled = true;
-        uncharge(outgoing);
         if (!byAge.contains(outgoing)) {
             hold(outgoing.action, -outgoing.action.cost());
         }
     }
 
-    /** It goes first, but through the window: at an epoch's end that is a second or two of the whole network's actions. */
+    /** It goes first, but at the release rate: at an epoch's end that is a second or two of the whole network's actions. */
     void putBack(Outgoing outgoing) {
         if (!outgoing.isSettled) {
-            uncharge(outgoing);
+            outgoing.isCharged = false;
             lines.addFirst(pathOf(outgoing), outgoing);
             byAge.addFirst(outgoing);
         }
-    }
-
-    private void uncharge(Outgoing outgoing) {
-        window.released(outgoing.isCharged ? -outgoing.action.cost() : 0);
-        outgoing.isCharged = false;
     }
 
     /** Returns what the account now holds. */
@@ -128,7 +122,7 @@ final class Backlog {
         boolean wasByAge = leadOfAge < 0;
         leadOfAge += wasByAge ? cost : -cost;
         lines.charge(pathOf(outgoing), wasByAge ? 0 : (double) cost);
-        window.released(cost);
+        release.released(cost);
         outgoing.isCharged = true;
     }
 
@@ -136,7 +130,7 @@ final class Backlog {
      * A share may hold only as much as its parent has left (Choudhury and Hahne's dynamic threshold). So the greedy get
      * less the more of them there are, there is always room for the modest, and nothing that was taken is ever dropped.
      */
-    void review(long nowMillis, ReleaseWindow.Load load) {
+    void review(long nowMillis, ReleaseRate.Load load) {
         List<Outgoing> heads = lines.heads();
         long waitedMillis = heads.stream()
                 .filter(head -> !head.isBulk)
@@ -146,8 +140,8 @@ final class Backlog {
         long ageMillis = isEmpty() ? 0 : nowMillis - byAge.getFirst().queuedMillis;
         long oldestMillis = Math.max(waitedMillis, ageMillis);
         long spanMillis = SLOW_MILLIS + Math.max(0, oldestMillis - doorMillis);
-        window.steer(nowMillis, load, waitedMillis, heldBytes, spanMillis);
-        boolean isSwamped = window.isLimited() && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
+        release.steer(nowMillis, load, new ReleaseRate.Demand(1000.0 * heldBytes / spanMillis, ageMillis, waitedMillis));
+        boolean isSwamped = release.isLimited() && load.lagMillis() > 0 && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
 
         long freeBytes = budgetBytes - heldBytes;
         var coops = new HashMap<Integer, Pressure>();

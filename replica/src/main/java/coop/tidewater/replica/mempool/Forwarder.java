@@ -64,6 +64,9 @@ public final class Forwarder {
         }
     }
 
+    private static final int MAX_TRIALS = 256;
+    private static final int TRIALS_PER_DELIVERY = 2;
+
     private final Peers peers;
     private final Clock clock;
     private final Counters counters;
@@ -71,9 +74,16 @@ public final class Forwarder {
     private final SeenCache seen;
     private final Consumer<Outgoing> delivered;
     private final Consumer<Outgoing> givenBack;
-    private final Map<Integer, Forwardee> forwardees = new LinkedHashMap<>();
+
+    /** By the peer's id. */
+    private final List<Forwardee> forwardees = new ArrayList<>();
+
     private final Set<Forwardee> drafting = new LinkedHashSet<>();
     private @Nullable Forwardee chosen;
+
+    /** Batches that may go to forwardees without credit. When all are full, batches would otherwise bounce as fast as the links let them. */
+    private int trialsLeft = MAX_TRIALS;
+
     private long batchesSent;
     private long round;
     private long roundMillis;
@@ -145,6 +155,7 @@ public final class Forwarder {
 
     private boolean isFit(Forwardee to, long overdraftBytes, Mempool.View view) {
         return to.unseenBytes < to.creditBytes + overdraftBytes
+                && (to.creditBytes > 0 || trialsLeft > 0)
                 && clock.nowMillis() >= to.fullUntilMillis
                 && to.peer.isConnected()
                 && !peers.reputation().isSuspect(to.peer.id, Role.FORWARDEE)
@@ -170,6 +181,7 @@ public final class Forwarder {
         var batch = new Batch(++batchesSent, to.draft, to.draftBytes, clock.nowMillis(), round);
         to.draft = new ArrayList<>();
         to.draftBytes = 0;
+        trialsLeft -= to.creditBytes == 0 ? 1 : 0;
         to.unseen.add(batch);
         to.unseenBytes += batch.bytes;
         to.loadBytes.add(clock.nowMillis(), batch.bytes);
@@ -197,13 +209,11 @@ public final class Forwarder {
     /** Other senders have used up the room that its events seemed to have. */
     public void declined(int peer, long number) {
         Forwardee from = of(peers.get(peer));
-        if (from.unseen.removeIf(batch -> batch.number == number && recall(from, batch))) {
-            from.fullUntilMillis = clock.nowMillis() + LATE_MILLIS;
-        }
+        from.unseen.removeIf(batch -> batch.number == number && backOff(from, batch));
     }
 
     void recallAll() {
-        forwardees.values().forEach(from -> from.unseen.removeIf(batch -> recall(from, batch)));
+        forwardees.forEach(from -> from.unseen.removeIf(batch -> recall(from, batch)));
     }
 
     /** A forwardee is blamed only if others have been able to carry, so that the fault is not this node's or the network's. */
@@ -212,8 +222,12 @@ public final class Forwarder {
         roundMillis = view.round() == round ? roundMillis : now;
         stalledMillis = now - roundMillis > SLOW_MILLIS && !view.isBehind() ? now : stalledMillis;
         round = view.round();
+        trialsLeft = Math.clamp(trialsLeft + 1, 1, MAX_TRIALS);
         long patienceMillis = patienceMillis();
-        for (Forwardee from : forwardees.values()) {
+        for (Forwardee from : forwardees) {
+            if (from.unseenBytes == 0) {
+                continue;
+            }
             from.unseen.removeIf(batch -> {
                 // In a stall every creator runs out of credit, so that time is not held against one.
                 long arrivedMillis =
@@ -241,7 +255,7 @@ public final class Forwarder {
     }
 
     private boolean haveMostCarriedSince(long millis, Mempool.View view) {
-        return forwardees.values().stream()
+        return forwardees.stream()
                         .filter(other -> other.carriedMillis > millis)
                         .count()
                 > view.roster().size() / 2;
@@ -255,6 +269,7 @@ public final class Forwarder {
 
     private boolean credit(Forwardee from, Batch batch) {
         from.unseenBytes -= batch.bytes;
+        trialsLeft = Math.min(trialsLeft + TRIALS_PER_DELIVERY, MAX_TRIALS);
         long events = 2 + Math.min(from.peer.roundTripMillis(), SLOW_MILLIS) / uplink.eventMillis();
         from.creditBytes = Math.min(from.creditBytes + batch.bytes, events * uplink.comfortableBytesOfPeer());
         batch.actions.forEach(action -> action.forwardee = from.peer);
@@ -268,18 +283,28 @@ public final class Forwarder {
             from.overdueTag = batch.actions.getLast().item.tag();
         }
         counters.add(Mark.ITEMS_SENT_AGAIN, batch.actions.size());
+        from.creditBytes = 0;
         batch.actions.forEach(action -> action.attempts++);
+        return recall(from, batch);
+    }
+
+    private boolean backOff(Forwardee from, Batch batch) {
+        from.fullUntilMillis = clock.nowMillis() + LATE_MILLIS;
+        from.creditBytes = Math.max(0, from.creditBytes - 2 * batch.bytes);
+        batch.actions.forEach(action -> action.wasDeclined = true);
         return recall(from, batch);
     }
 
     private boolean recall(Forwardee from, Batch batch) {
         from.unseenBytes -= batch.bytes;
-        from.creditBytes = 0;
         batch.actions.forEach(givenBack);
         return true;
     }
 
     private Forwardee of(Peer peer) {
-        return forwardees.computeIfAbsent(peer.id, _ -> new Forwardee(peer));
+        while (forwardees.size() <= peer.id) {
+            forwardees.add(new Forwardee(peers.get(forwardees.size())));
+        }
+        return forwardees.get(peer.id);
     }
 }

@@ -21,6 +21,9 @@ final class Outgoing {
     /** It is to be carried even if it has been seen in an event, since nothing came of that. */
     boolean insists;
 
+    /** A forwardee had no room for it, so others are likely to be as full. */
+    boolean wasDeclined;
+
     @Nullable
     Peer forwardee;
 
@@ -29,7 +32,7 @@ final class Outgoing {
 
     long passedMillis;
 
-    /** It has counted against its share and the window. */
+    /** It has counted against its share and the release rate. */
     boolean isCharged;
 
     boolean isSettled;

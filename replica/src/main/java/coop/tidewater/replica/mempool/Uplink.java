@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
 import static coop.tidewater.replica.Tuning.COMFORTABLE_SHARE;
 import static coop.tidewater.replica.Tuning.KEPT_SHARE;
@@ -25,6 +26,7 @@ public final class Uplink {
     private final Rate networkActions = new Rate();
     private int listeners = 1;
     private long creators = 1;
+    private long spentMillis;
 
     Uplink(SendQueue sendQueue, Tempo tempo, Clock clock) {
         this.sendQueue = sendQueue;
@@ -67,6 +69,7 @@ public final class Uplink {
 
     void spend(long bytes) {
         payloadBytes.spend(bytes);
+        spentMillis = clock.nowMillis();
     }
 
     /** What an event is filled to by choice. */
@@ -119,8 +122,10 @@ public final class Uplink {
         return Math.min(share * link.share(), PAYLOAD_SHARE * link.share() - excess);
     }
 
+    /** A round that lasts longer than usual brings more actions, and has left the link idle for longer. */
     private long perEvent(double share) {
-        return (long) (perSecond(share) * eventMillis() / 1000);
+        long millis = Math.max(eventMillis(), Math.min(clock.nowMillis() - spentMillis, LATE_MILLIS));
+        return (long) (perSecond(share) * millis / 1000);
     }
 
     private double perSecond(double share) {

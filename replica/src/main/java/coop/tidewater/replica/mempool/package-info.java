@@ -4,7 +4,7 @@
  * <pre>
  * Mempool, Outgoing   puts each action in an event, and again if it is lost
  * Backlog             whose action goes next, and whose are refused
- *   ReleaseWindow     how much may be on its way at once
+ *   ReleaseRate       how fast they leave, by the UncertifiedWork in the graph
  * Forwarder           hands actions to peers whose events have room
  * ForwardedActions    what peers have handed to this node
  * SeenCache           what the graph has carried lately

@@ -113,7 +113,7 @@ final class MessageCodec {
                 encodeAnswer(answer.question(), answer.round(), answer.yourNewest(), out.octet(ANSWER));
                 answer.signature().encode(out);
             }
-            case Message.Echo echo -> out.octet(ECHO).varint(echo.token()).varint(echo.medianRoundTripMillis());
+            case Message.Echo echo -> out.octet(ECHO).varint(echo.token()).varint(echo.wantedRoundMillis());
             case Message.ForwardBatch batch -> {
                 out.octet(FORWARD_BATCH).varint(batch.number());
                 out.list(batch.items(), Item::encode).flag(batch.insists());

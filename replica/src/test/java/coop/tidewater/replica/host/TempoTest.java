@@ -1,5 +1,6 @@
 package coop.tidewater.replica.host;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -18,10 +19,21 @@ class TempoTest {
         int usualMillis = tempo.eventMillis();
 
         tempo.wasBusy(1, 1_000);
-        assertThat(tempo.eventMillis()).isEqualTo(200);
+        assertThat(tempo.wishMillis()).isEqualTo(200);
 
         tempo.wasBusy(0.2, 10_000);
-        assertThat(tempo.eventMillis()).isEqualTo(usualMillis);
+        assertThat(tempo.wishMillis()).isEqualTo(usualMillis);
+    }
+
+    @Test
+    void soDoCertificatesThatLag() {
+        Tempo tempo = amongNodes(300);
+
+        IntStream.range(0, 10).forEach(_ -> tempo.sawLag(5_000));
+        assertThat(tempo.wishMillis()).isEqualTo(200);
+
+        IntStream.range(0, 10).forEach(_ -> tempo.sawLag(100));
+        assertThat(tempo.wishMillis()).isEqualTo(Pace.usualEventMillis(300));
     }
 
     @Test
@@ -29,8 +41,9 @@ class TempoTest {
         Tempo near = amongNodes(4);
         Tempo wide = amongNodes(4);
         for (int echo = 0; echo < 100; echo++) {
-            near.heardOfRoundTrip(echo % 3 == 0 ? Long.MAX_VALUE : 1);
-            wide.heardOfRoundTrip(echo % 3 == 0 ? 0 : 90);
+            near.heardOfWish(echo % 3 == 0 ? Long.MAX_VALUE : 1);
+            wide.sawRoundArrive(echo % 3 == 0 ? 5_000 : 75);
+            wide.heardOfWish(echo % 3 == 0 ? 0 : wide.wishMillis());
         }
 
         assertThat(near.eventMillis()).isEqualTo(Pace.usualEventMillis(4));
@@ -41,12 +54,13 @@ class TempoTest {
     void eventsAreSizedForTheRoundsAsTheyAreButNotForAStall() {
         Tempo tempo = amongNodes(300);
 
-        IntStream.range(0, 30).forEach(_ -> tempo.sawRoundLast(140));
-        assertThat(tempo.roundMillis()).isBetween(135, 140);
+        IntStream.range(0, 30).forEach(_ -> tempo.sawRoundLast(300));
+        tempo.sawRoundLast(60_000);
+        assertThat(tempo.roundMillis()).isEqualTo(300);
         assertThat(tempo.eventMillis()).isEqualTo(Pace.usualEventMillis(300));
 
         IntStream.range(0, 30).forEach(_ -> tempo.sawRoundLast(60_000));
-        assertThat(tempo.roundMillis()).isLessThanOrEqualTo(2 * tempo.eventMillis());
+        assertThat(tempo.roundMillis()).isEqualTo(LATE_MILLIS);
     }
 
     @Test
@@ -54,7 +68,8 @@ class TempoTest {
         Tempo tempo = amongNodes(16);
 
         tempo.wasBusy(1, 60_000);
+        tempo.sawLag(5_000);
 
-        assertThat(tempo.eventMillis()).isEqualTo(Pace.usualEventMillis(16));
+        assertThat(tempo.wishMillis()).isEqualTo(Pace.usualEventMillis(16));
     }
 }

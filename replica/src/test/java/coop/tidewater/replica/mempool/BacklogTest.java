@@ -108,11 +108,11 @@ class BacklogTest {
     void whatAnEpochLeftUnorderedGoesFirstButNotAllAtOnce() {
         IntStream.range(0, 2_000).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
         Stream.generate(this::next).limit(1_999).toList().reversed().forEach(backlog::putBack);
-        backlog.window.limit();
+        backlog.release.easeOut(nowMillis);
         backlog.review(nowMillis, lagging(0));
 
         var sent = new ArrayList<Long>();
-        while (backlog.window.isOpen(nowMillis)) {
+        while (backlog.release.isOpen(nowMillis)) {
             sent.add(next().action.account());
         }
 
@@ -141,8 +141,8 @@ class BacklogTest {
         assertThat(backlog.heldBytes()).isZero();
     }
 
-    private static ReleaseWindow.Load lagging(long millis) {
-        return new ReleaseWindow.Load(millis, 0, 0, 100);
+    private static ReleaseRate.Load lagging(long millis) {
+        return new ReleaseRate.Load(millis, (double) millis, 0, 0, 100);
     }
 
     private long refusedOf(int count, long account, boolean isRepeat) {

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +29,7 @@ class ForwarderTest {
     private final List<Outgoing> delivered = new ArrayList<>();
     private final List<Outgoing> givenBack = new ArrayList<>();
     private final Mempool.View view =
-            new Mempool.View(node.roster, 5, 3, () -> 0, false, true, peer -> peer.id == FORWARDEE);
+            new Mempool.View(node.roster, 5, 3, () -> 3, () -> 0, false, true, peer -> peer.id == FORWARDEE);
     private Uplink uplink;
     private Forwarder forwarder;
 
@@ -113,7 +114,26 @@ class ForwarderTest {
         assertThat(givenBack).isEmpty();
     }
 
+    @Test
+    void whenAllDeclineFewBatchesBounceAndOneDeliveryOpensTheWayAgain() {
+        var allLively = new Mempool.View(node.roster, 5, 3, () -> 3, () -> 0, false, true, _ -> true);
+        List<ForwardBatch> batches = List.of();
+        for (int turn = 0; turn < 20; turn++) {
+            node.sent.forEach(sent -> forwarder.declined(sent.peer(), ((ForwardBatch) sent.message()).number()));
+            node.pass(LATE_MILLIS);
+            batches = forwardAllThatFits(allLively);
+        }
+        assertThat(batches).hasSize(1);
+
+        carries(node.sent.getFirst().peer(), batches.getFirst().items());
+        assertThat(forwardAllThatFits(allLively)).hasSize(5);
+    }
+
     private List<ForwardBatch> forwardAllThatFits() {
+        return forwardAllThatFits(view);
+    }
+
+    private List<ForwardBatch> forwardAllThatFits(Mempool.View view) {
         node.sent.clear();
         forwarder.review(view);
         while (forwarder.forward(new Outgoing(new IncomingAction(anyItem(), 0, 0, 0, 1, false, 0), false, 0), view)) {}

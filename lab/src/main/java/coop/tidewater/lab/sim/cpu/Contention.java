@@ -6,10 +6,11 @@ import java.util.random.RandomGenerator;
  * What others take of one machine's processor.
  *
  * @param stolenShare the share of the time for which the host stalls the whole machine
- * @param systemCores what the machine itself spends beside the node
+ * @param packetMicros what the kernel and the virtual network spend on a packet and its acknowledgement, in or out
+ * @param wakeUpMicros how long a thread that wakes waits for a core, on average, when all are busy
  */
-public record Contention(double stolenShare, double systemCores) {
-    public static final Contention NONE = new Contention(0, 0);
+public record Contention(double stolenShare, double packetMicros, double wakeUpMicros) {
+    public static final Contention NONE = new Contention(0, 0, 0);
 
     /** A stall's length is spread evenly between these, on a scale of ratios. */
     private static final double SHORTEST_STALL_MICROS = 2_000;
@@ -22,6 +23,11 @@ public record Contention(double stolenShare, double systemCores) {
 
     long drawStallMicros(RandomGenerator random) {
         return Math.round(SHORTEST_STALL_MICROS * StrictMath.pow(STALL_RATIO, random.nextDouble()));
+    }
+
+    /** @param load the share of the cores that are busy */
+    long drawWakeUpMicros(double load, RandomGenerator random) {
+        return Math.round(wakeUpMicros * load * load * random.nextExponential());
     }
 
     /** From the end of one stall to the start of the next. */

@@ -11,6 +11,7 @@ public final class EventLoop {
     private final Processor processor;
     private final long gatherMicros;
     private final int maxInputsPerTurn;
+    private final int wakeUps;
     private final Runnable afterTurn;
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
     private boolean isTurnSet;
@@ -19,11 +20,15 @@ public final class EventLoop {
     private double owedMicros;
     private long busyMicros;
 
-    /** @param gatherMicros the least time from one turn's start to the next, unless inputs were left waiting */
-    public EventLoop(Processor processor, long gatherMicros, int maxInputsPerTurn, Runnable afterTurn) {
+    /**
+     * @param gatherMicros the least time from one turn's start to the next, unless inputs were left waiting
+     * @param wakeUps how many threads an input wakes on its way, this one included
+     */
+    public EventLoop(Processor processor, long gatherMicros, int maxInputsPerTurn, int wakeUps, Runnable afterTurn) {
         this.processor = processor;
         this.gatherMicros = gatherMicros;
         this.maxInputsPerTurn = maxInputsPerTurn;
+        this.wakeUps = wakeUps;
         this.afterTurn = afterTurn;
     }
 
@@ -57,7 +62,8 @@ public final class EventLoop {
     private void wake() {
         if (!isTurnSet) {
             isTurnSet = true;
-            processor.later(Math.max(0, lastTurnMicros + gatherMicros - processor.nowMicros()), this::beginTurn);
+            long gatheringMicros = Math.max(0, lastTurnMicros + gatherMicros - processor.nowMicros());
+            processor.later(gatheringMicros + processor.drawWakeUpMicros(wakeUps), this::beginTurn);
         }
     }
 

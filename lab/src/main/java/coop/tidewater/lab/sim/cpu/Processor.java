@@ -15,6 +15,8 @@ public final class Processor {
     /** What Linux leaves a thread that is ten steps nicer than its rivals. */
     private static final double LEAST_BACKGROUND_SHARE = 0.1;
 
+    private static final long LOAD_PERIOD_MICROS = 200_000;
+
     /**
      * The garbage collector's. Allocation follows work, so an idle process is never stopped.
      *
@@ -25,7 +27,11 @@ public final class Processor {
     private final Actor actor;
     private final double slowness;
     private final Pauses pauses;
+    private Contention contention = Contention.NONE;
+    private LongSupplier wakeUpMicros = () -> 0;
     private double freeCores = CORES;
+    private double load;
+    private double kernelMicros;
     private boolean isAlive = true;
     private int foregroundThreads;
     private int backgroundThreads;
@@ -46,10 +52,37 @@ public final class Processor {
 
     /** From now on others take that much of it. */
     public void suffer(Contention contention, RandomGenerator random) {
-        freeCores = CORES - contention.systemCores();
+        this.contention = contention;
+        if (contention.wakeUpMicros() > 0) {
+            wakeUpMicros = () -> contention.drawWakeUpMicros(load, random);
+            measureLoad();
+        }
         if (contention.stolenShare() > 0) {
             stallAgain(0, contention, random);
         }
+    }
+
+    private void measureLoad() {
+        double earlierBusyMicros = busyMicros;
+        kernelMicros = 0;
+        later(LOAD_PERIOD_MICROS, () -> {
+            freeCores = Math.max(CORES / 2.0, CORES - kernelMicros / LOAD_PERIOD_MICROS);
+            load = Math.min(1, (busyMicros - earlierBusyMicros + kernelMicros) / LOAD_PERIOD_MICROS / CORES);
+            measureLoad();
+        });
+    }
+
+    public void passPacket() {
+        kernelMicros += contention.packetMicros() * slowness;
+    }
+
+    /** How long so many threads wait for a core, if each wakes the next. */
+    public long drawWakeUpMicros(int threads) {
+        long micros = 0;
+        for (int thread = 0; thread < threads; thread++) {
+            micros += wakeUpMicros.getAsLong();
+        }
+        return micros;
     }
 
     private void stallAgain(long afterMicros, Contention contention, RandomGenerator random) {

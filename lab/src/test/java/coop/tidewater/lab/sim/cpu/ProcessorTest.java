@@ -64,7 +64,7 @@ class ProcessorTest {
     @Test
     void aLoopEndsItsTurnOnlyWhenItsInputsArePaidFor() {
         var processor = new Processor(actor, 1, NO_PAUSES);
-        var loop = new EventLoop(processor, 1_000, 2, note("turn"));
+        var loop = new EventLoop(processor, 1_000, 2, 1, note("turn"));
         for (int input = 0; input < 3; input++) {
             loop.post(() -> loop.charge(100));
         }
@@ -86,7 +86,7 @@ class ProcessorTest {
     @Test
     void aBusyHostKeepsBackItsShareOfTheTime() {
         var processor = new Processor(actor, 1, NO_PAUSES);
-        processor.suffer(new Contention(0.4, 0), new SplittableRandom(1));
+        processor.suffer(new Contention(0.4, 0, 0), new SplittableRandom(1));
         var thread = new ThreadPool(processor, 1, false);
         for (int job = 0; job < 10_000; job++) {
             thread.run(0, 100_000, note("job"));
