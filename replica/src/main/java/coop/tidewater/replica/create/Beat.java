@@ -1,5 +1,6 @@
 package coop.tidewater.replica.create;
 
+import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 import coop.tidewater.protocol.roster.Roster;
 import static coop.tidewater.replica.Tuning.STRAGGLER_FACTOR;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
@@ -87,9 +88,10 @@ final class Beat {
         }
     }
 
-    /** Whether as many events have come as in either of the two rounds before. There is then nothing to leave time for. */
-    boolean isComplete(long round) {
-        return admittedCount(round) >= Math.max(admittedCount(round - 1), admittedCount(round - 2));
+    /** Whether hardly a seat has been spare lately, and all the others' events have come. Everybody then has the same sources. */
+    boolean hasAllOfFew(long round) {
+        int expected = Math.max(admittedCount(round - 1), admittedCount(round - 2));
+        return expected <= supermajority + rosterSize / SEATS_PER_SPARE && admittedCount(round) >= expected;
     }
 
     private int admittedCount(long round) {
