@@ -28,9 +28,6 @@ class ReturnIntoAnOverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "load-13: with twice as many blocks, it is at times too many behind to serve",
-            withExceptions = AssertionError.class)
     void thenItSkipsToWhereItServesAgain() {
         assertThat(blocksBehindInTheEnd(0.8)).allMatch(blocks -> blocks <= Tuning.CURRENT_LAG_BLOCKS);
     }
