@@ -36,6 +36,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [404](404-three-hundred-real-nodes-again.md) Three hundred real nodes again
 - [490](490-the-replica-is-not-shorter.md) The replica is not shorter than it was
 - [611](611-the-beat-of-one-step-rounds.md) The beat of one-step rounds
+- [722](722-a-round-as-long-as-its-jitter.md) A round as long as its jitter
 
 ## Liars
 
@@ -74,6 +75,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [223](223-the-copies-that-were-left.md) The copies that were left
 - [330](330-one-fair-queue-for-everything.md) One fair queue for everything at the door
 - [331](331-a-window-for-overload.md) Overload: a deep, fair queue behind a window
+- [721](721-a-release-rate-without-memory.md) A release rate without memory
 - [332](332-credit-that-events-earn.md) Forwarding on credit that events earn
 - [333](333-a-proxy-that-fell-behind.md) Shorter answers, and a proxy that fell behind
 - [410](410-one-queue-out-of-three-hundred.md) One queue out of three hundred
@@ -266,6 +268,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [360](360-an-honest-simulator.md) A simulator that charges for the processor
 - [361](361-limits-and-stages.md) Scenarios with limits, and the stages of the wait
 - [586](586-busy-hosts.md) Busy hosts
+- [720](720-a-simulator-that-waits-for-cores.md) A simulator that waits for cores
 - [690](690-whole-nodes-in-the-simulator.md) Whole nodes in the simulator
 - [751](751-one-lifecycle.md) One lifecycle, and nodes that said `serving` while 200 blocks behind
 - [698](698-more-traffic-on-a-weak-uplink.md) More traffic in `weak-uplink`. Open

@@ -23,4 +23,4 @@ could have that cost paid for ever, until [load-17](load-17-a-liar-that-replays-
 `andIfTheyHaveNone` is expected to fail.
 
 **With one step a round it is worse.** A node answers no reads while it is over 64 blocks behind, and blocks now come twice as often. In the last five seconds of `thenItSkipsToWhereItServesAgain` it was 66, 29, 33, 33 and 30 behind.
-That case is now expected to fail too. The limit also says when a snapshot is sought, so it should be counted in time, and the two uses parted.
+That case passes again since [721](721-a-release-rate-without-memory.md), though nothing aimed at it. The limit also says when a snapshot is sought, so it should be counted in time, and the two uses parted.

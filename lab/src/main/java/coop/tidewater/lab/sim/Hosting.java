@@ -21,7 +21,9 @@ enum Hosting {
     private static final double WAKE_UP_MICROS = 6_000;
 
     Contention drawContention(RandomGenerator random) {
-        return this == QUIET ? Contention.NONE : new Contention(stolenShareAt(random.nextDouble()), PACKET_MICROS, WAKE_UP_MICROS);
+        return this == QUIET
+                ? Contention.NONE
+                : new Contention(stolenShareAt(random.nextDouble()), PACKET_MICROS, WAKE_UP_MICROS);
     }
 
     static double stolenShareAt(double quantile) {

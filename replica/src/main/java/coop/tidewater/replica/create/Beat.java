@@ -1,13 +1,13 @@
 package coop.tidewater.replica.create;
 
-import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
-import coop.tidewater.protocol.roster.Roster;
-import static coop.tidewater.replica.Tuning.STRAGGLER_FACTOR;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
+import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STRAGGLER_FACTOR;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.Arrays;
 import java.util.BitSet;

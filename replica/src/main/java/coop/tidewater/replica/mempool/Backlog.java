@@ -140,8 +140,10 @@ final class Backlog {
         long ageMillis = isEmpty() ? 0 : nowMillis - byAge.getFirst().queuedMillis;
         long oldestMillis = Math.max(waitedMillis, ageMillis);
         long spanMillis = SLOW_MILLIS + Math.max(0, oldestMillis - doorMillis);
-        release.steer(nowMillis, load, new ReleaseRate.Demand(1000.0 * heldBytes / spanMillis, ageMillis, waitedMillis));
-        boolean isSwamped = release.isLimited() && load.lagMillis() > 0 && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
+        release.steer(
+                nowMillis, load, new ReleaseRate.Demand(1000.0 * heldBytes / spanMillis, ageMillis, waitedMillis));
+        boolean isSwamped =
+                release.isLimited() && load.lagMillis() > 0 && (waitedMillis > SLOW_MILLIS || load.fullness() > 1);
 
         long freeBytes = budgetBytes - heldBytes;
         var coops = new HashMap<Integer, Pressure>();

@@ -18,10 +18,8 @@ import coop.tidewater.replica.peers.Rate;
 import coop.tidewater.replica.wire.Message.ForwardBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -255,9 +253,7 @@ public final class Forwarder {
     }
 
     private boolean haveMostCarriedSince(long millis, Mempool.View view) {
-        return forwardees.stream()
-                        .filter(other -> other.carriedMillis > millis)
-                        .count()
+        return forwardees.stream().filter(other -> other.carriedMillis > millis).count()
                 > view.roster().size() / 2;
     }
 

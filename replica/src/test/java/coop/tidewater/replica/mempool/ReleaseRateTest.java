@@ -1,14 +1,14 @@
 package coop.tidewater.replica.mempool;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Collections;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Against a network that orders an action in four rounds, and applies ten in a millisecond. */
 class ReleaseRateTest {
@@ -86,7 +86,9 @@ class ReleaseRateTest {
         var lags = new LongSummaryStatistics();
         for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
             queuedMillis.addAll(Collections.nCopies(offeredPerMilli, nowMillis));
-            for (int count = 0; count < CARRIED_PER_MILLI && !queuedMillis.isEmpty() && release.isOpen(nowMillis); count++) {
+            for (int count = 0;
+                    count < CARRIED_PER_MILLI && !queuedMillis.isEmpty() && release.isOpen(nowMillis);
+                    count++) {
                 queuedMillis.remove();
                 release.released(COST);
                 work.admitted(nowMillis / roundMillis, COST);
