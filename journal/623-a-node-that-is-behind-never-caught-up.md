@@ -26,4 +26,4 @@ The simulator charges only for events that are admitted, so it could not show th
 
 The others were not measured apart.
 
-**Not settled.** It has not been run on 300 real nodes, and the loop's share has no test. A node that is far behind still pulls, since it may be needed to [vote first](421-voting-before-the-ledger-is-back.md).
+**Not settled.** The loop's share has no test. [730](730-bounded-work-for-a-node-that-is-behind.md) has the next real run. A node that is far behind still pulls, since it may be needed to [vote first](421-voting-before-the-ledger-is-back.md).

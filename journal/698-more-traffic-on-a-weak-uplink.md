@@ -1,5 +1,7 @@
-# 698: More traffic in `weak-uplink`. Open
+# 698: More traffic in `weak-uplink`
 
-The busiest node sends 22.07 Mbit/s in that scenario (simulated, the median of three seeds), against a limit of 21. Its waits and all other scenarios keep their limits.
+The busiest node sent 22.07 Mbit/s in that scenario (simulated, the median of three seeds), against a limit of 21. Its waits and all other scenarios kept their limits.
 
-The cause was not found. Events are now sized for the rounds as they last ([611](611-the-beat-of-one-step-rounds.md)), which raised the same figure in `payroll`. The scenario expects the miss, and fails above 23.
+The limit was set when rounds were slower. Under one seed version 1 made 2.6 a second and `03dea6fc` 6.1, and the busiest node sent 23.5 and 26.2. Every round costs headers, shares and repairs.
+
+With [730](730-bounded-work-for-a-node-that-is-behind.md) and [731](731-where-forks-and-hoards-lose-their-time.md) it sent 20.24. Which of their changes did that was not measured. The seeds differ by more than the miss.

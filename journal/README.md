@@ -37,6 +37,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [490](490-the-replica-is-not-shorter.md) The replica is not shorter than it was
 - [611](611-the-beat-of-one-step-rounds.md) The beat of one-step rounds
 - [722](722-a-round-as-long-as-its-jitter.md) A round as long as its jitter
+- [730](730-bounded-work-for-a-node-that-is-behind.md) Bounded work for a node that is behind
+- [732](732-what-the-replicas-thread-spends.md) What the replica's thread spends
 
 ## Liars
 
@@ -54,6 +56,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [382](382-hoarded-chains-and-what-a-heuristic-is-worth.md) Hoarded chains, and what each heuristic is worth
 - [383](383-what-twenty-thousand-seeds-found.md) What 20,000 seeds found, and a stall that is not mended
 - [403](403-hashes-alone-and-three-heuristics-less.md) The hashes alone, and three heuristics less
+- [731](731-where-forks-and-hoards-lose-their-time.md) Where forks and hoards lose their time
 
 ## Signatures
 
@@ -271,7 +274,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [720](720-a-simulator-that-waits-for-cores.md) A simulator that waits for cores
 - [690](690-whole-nodes-in-the-simulator.md) Whole nodes in the simulator
 - [751](751-one-lifecycle.md) One lifecycle, and nodes that said `serving` while 200 blocks behind
-- [698](698-more-traffic-on-a-weak-uplink.md) More traffic in `weak-uplink`. Open
+- [698](698-more-traffic-on-a-weak-uplink.md) More traffic in `weak-uplink`
 - [699](699-planted-bugs-that-survived.md) Planted bugs that survived the new order
 - [754](754-a-second-reading-and-cheaper-disasters.md) A second reading of the late changes to tests, and cheaper disasters
 - [691](691-version-2-on-three-hundred-real-nodes.md) Version 2 on three hundred real nodes
