@@ -24,8 +24,28 @@ Two things bound every design. A statement's line follows from an action and its
 
 - A part payment was to accept the invoice. But a link can show 5 for an invoice of a million, so no payment accepts anything.
 - A landlord could have caught the rent that was paid by hand with an invoice called "Rent", and collected it too. A name that has a rent pays only the rent.
-- Months were first written without asking for room. `RandomAccessTest` then found a co-op 78 bytes over its budget. Whole months, oldest first, need no room, so the rest now asks for it.
+- Months were first written without asking for room. `RandomAccessTest` then found a co-op 78 bytes over its budget. Whole months, oldest first, need no room, so the rest now asks for it. The first mend missed bounces, which only its 2,000 seeds showed.
 - A landlord's list is two lists, read at different blocks, and in either order a payment between them gives a wrong answer. Clients read the tenants before and after, and read again for those who differ.
+
+## What it costs
+
+Real: `landlord.benchmark.ts`, four private nodes and the client on four cores of a crowded machine, one run each, in seconds. Every tenth rent bounces. A command takes 2 to 3 s to start there, as `commons balance` shows.
+
+| Members, and tenants | 10, 10 | 10,000, 5,000 | 300,000, 5,000 |
+|---|---|---|---|
+| `commons balance` | 3.2 | 2.1 | 2.9 |
+| Collecting: the command, through the Java outbox | 3.4 | 5.8 | 7.4 |
+| The TypeScript outbox | 0.4 | 3.9 | 4.3 |
+| The page: its review, and the collecting | 0.3, 1.3 | 1.1, 4.7 | 1.0, 5.1 |
+| Arrears: the command, the library, the page | 2.1, 0.1, 0.1 | 3.1, 0.3, 1.1 | 3.1, 0.4, 0.7 |
+| The written claims over HTTP | 0.01 | 0.04 | 0.05 |
+| An invoice: the command, the library | 2.4, 0.3 | 2.6, 0.3 | 3.1, 0.2 |
+| The landlord's export: the command, the library | 2.6, 0.5 | 3.5, 0.5 | 3.4, 0.6 |
+| Closing, and admitting, by the command | 2.6, 2.2 | 2.8, 2.5 | 2.6, 2.5 |
+
+The worst gap was the page: 75 s for 5,000 rents, and 11.5 s in Node, with 500 single submissions at once. A browser has six under way, and checked a certificate for every few. Four exchanges of 250 gave the figures above.
+
+The peak's mix pays nothing that shows. Real: `LedgerBenchmark` with 200,000 members, d24ab7ab beside a8f57587, three runs on a crowded machine. Applying took 8.5, 7.5 and 8.9 µs an action before, and 8.3, 7.8 and 8.5 after. No whole network was timed.
 
 ## Left
 

@@ -48,7 +48,9 @@ class ListsTest {
             Account account = Town.read(ledger, new Query.OfAccount(number)).orElseThrow();
             BiConsumer<List<Object>, Object> expect = (list, value) ->
                     expected.computeIfAbsent(list, _ -> new HashMap<>()).put(number, value);
-            expect.accept(List.of(Sorts.ACCOUNTS, (long) account.coop()), true);
+            if (!account.isClosed()) {
+                expect.accept(List.of(Sorts.ACCOUNTS, (long) account.coop()), true);
+            }
             account.roles()
                     .bySpace()
                     .forEach((space, role) -> Stream.of(Sorts.MEMBERS, Sorts.MODERATORS)

@@ -246,7 +246,7 @@ final class PaymentRules {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
             accounts.set(wanted.payer(), payer.get());
             // So it stays owed, even if the mandate ends in this month.
-            debts.claims().put(mandate.recipient(), key, owed);
+            debts.claims().keepOwed(mandate.recipient(), key, owed);
             return Verdict.PAYER_SHORT;
         }
         return verdict;
