@@ -146,7 +146,7 @@ public final class Node implements AutoCloseable {
         keeper.complete(history);
         keep(connections).open();
 
-        int checkers = Math.max(1, platform.cores() - 1);
+        int helpers = Math.max(1, platform.cores() - 2);
         var log = new LogWriter(
                 recovery.log(),
                 threads.start("log"),
@@ -162,8 +162,7 @@ public final class Node implements AutoCloseable {
                 network,
                 platform.newVerifier(),
                 spotChecker,
-                threads.humblePool("signatures", checkers),
-                checkers,
+                threads.pool("signatures", 1), threads.humblePool("signature-help", helpers), helpers,
                 new Prefetcher(ledger, threads.humblePool("prefetch", Prefetcher.THREADS)));
         var logAhead = new LogAheadOfLedger(ledger, recovery.events(), data.firstOpenEpoch());
         var applier =

@@ -35,8 +35,11 @@ import org.jspecify.annotations.Nullable;
  * depends on the bytes alone, and whatever has not been checked by the time it is applied is checked then.
  */
 final class SignaturePool {
-    /** A batch gathers for 9 ms at most among 300 nodes, whose vouches wait for an event anyway. A small network's rounds are shorter. */
+    /** Work gathers for 9 ms at most among 300 nodes. A small network's rounds are shorter. */
     private static final long GATHERING_NANOS_PER_SEAT = 30_000;
+
+    /** A batch has a fixed cost of some thirty signatures, and its vouch waits for an event anyway. So it gathers for so many turns. */
+    private static final int TURNS_PER_BATCH = 3;
 
     private record RoundOf(long epoch, long round) {
         static final Comparator<RoundOf> ORDER =
@@ -49,13 +52,16 @@ final class SignaturePool {
         }
     }
 
+    /** A turn for every check would pile up behind busy threads, since the applier finishes checks without one. */
+    private record Crew(Executor threads, Semaphore turns) {}
+
     private static final Comparator<EventCheck> BY_RANK = Comparator.comparingLong(check -> check.rank);
 
     private final Hash network;
     private final Ed25519Verifier verifier;
     private final SpotChecker spotChecker;
-    private final Executor threads;
-    private final int threadCount;
+    private final Crew prompt;
+    private final Crew humble;
     /** Only events that the graph holds, so the graph's limits are this map's. */
     private final Map<EventRef, EventCheck> checks = new ConcurrentHashMap<>();
 
@@ -66,33 +72,35 @@ final class SignaturePool {
     private final Queue<EventCheck> trusted = new ConcurrentLinkedQueue<>();
     private final Queue<EventCheck> ranked = new PriorityBlockingQueue<>(1, BY_RANK);
 
-    /** A turn for every check would pile up behind busy threads, since the applier finishes checks without one. */
-    private final Semaphore turns;
 
     /** Those that no thread has begun and that are not trusted, with the sum of their items. */
     private final Set<EventCheck> waiting = ConcurrentHashMap.newKeySet();
 
     private final AtomicInteger waitingItems = new AtomicInteger();
+    private final AtomicInteger turnsWithoutBatch = new AtomicInteger();
     private final Consumer<CheckedEvent> whenChecked;
-    private volatile @Nullable Thread applier;
     private final AtomicReference<@Nullable Thread> gatherer = new AtomicReference<>();
     private volatile long gatheringNanos;
     private volatile long lastTurnNanos = System.nanoTime();
 
+    /**
+     * @param promptThread is as urgent as the node's others, since every peer must check what is not vouched for in time
+     * @param humbleThreads help with a backlog, which liars can cause
+     */
     SignaturePool(
             Hash network,
             Ed25519Verifier verifier,
             SpotChecker spotChecker,
-            Executor threads,
-            int threadCount,
+            Executor promptThread,
+            Executor humbleThreads,
+            int humbleCount,
             Consumer<CheckedEvent> whenChecked) {
         this.whenChecked = whenChecked;
         this.network = network;
         this.verifier = verifier;
         this.spotChecker = spotChecker;
-        this.turns = new Semaphore(threadCount);
-        this.threads = threads;
-        this.threadCount = threadCount;
+        this.prompt = new Crew(promptThread, new Semaphore(1));
+        this.humble = new Crew(humbleThreads, new Semaphore(humbleCount));
     }
 
     void check(Event event, Committee committee, long rank, Runnable ifGood) {
@@ -144,7 +152,11 @@ final class SignaturePool {
     }
 
     private boolean isPressing() {
-        return !urgent.isEmpty() || waitingItems.get() >= verifier.goodBatchSize();
+        return !urgent.isEmpty() || waitingItems.get() >= fullBatch();
+    }
+
+    private int fullBatch() {
+        return verifier.goodBatchSize() == 1 ? 1 : TURNS_PER_BATCH * verifier.goodBatchSize();
     }
 
     /** While there is less than a batch to do, one thread is enough. */
@@ -153,15 +165,21 @@ final class SignaturePool {
         Thread resting = isPressing ? gatherer.getAndSet(null) : null;
         if (resting != null) {
             LockSupport.unpark(resting);
-        } else if (!(urgent.isEmpty() && trusted.isEmpty() && ranked.isEmpty())
-                && (isPressing || turns.availablePermits() == threadCount)
-                && turns.tryAcquire()) {
-            threads.execute(this::takeTurn);
+        } else if (!(urgent.isEmpty() && trusted.isEmpty() && ranked.isEmpty()) && !beginTurn(prompt) && isPressing) {
+            beginTurn(humble);
         }
     }
 
+    private boolean beginTurn(Crew crew) {
+        boolean isFree = crew.turns.tryAcquire();
+        if (isFree) {
+            crew.threads.execute(() -> takeTurn(crew));
+        }
+        return isFree;
+    }
+
     /** Work that finds no turn free is not forgotten, since every turn looks again after it has ended. */
-    private void takeTurn() {
+    private void takeTurn(Crew crew) {
         try {
             gather();
             Runnable first = urgent.poll();
@@ -173,9 +191,12 @@ final class SignaturePool {
             for (EventCheck next; (next = trusted.poll()) != null; ) {
                 runIfFree(next);
             }
-            runNextBatch();
+            if (isPressing() || waiting.isEmpty() || turnsWithoutBatch.incrementAndGet() >= TURNS_PER_BATCH) {
+                turnsWithoutBatch.set(0);
+                runNextBatch();
+            }
         } finally {
-            turns.release();
+            crew.turns.release();
             askForTurn();
         }
     }
@@ -194,7 +215,7 @@ final class SignaturePool {
     private boolean runNextBatch() {
         var batch = new ArrayList<EventCheck>();
         int items = 0;
-        for (EventCheck next; items < verifier.goodBatchSize() && (next = ranked.poll()) != null; ) {
+        for (EventCheck next; items < fullBatch() && (next = ranked.poll()) != null; ) {
             if (isFree(next)) {
                 batch.add(claim(next));
                 items += next.isTrusted ? 0 : next.event.payload().count();
@@ -234,11 +255,7 @@ final class SignaturePool {
                 check -> attempts.add(check.new Attempt(spotChecker.of(check.event, check.committee.roster()))));
         attempts.removeIf(EventCheck.Attempt::endIfDone);
         while (!attempts.isEmpty()) {
-            // Niceness alone would let this thread finish its slice, and the applier often waits for a core.
-            if (!Thread.currentThread().equals(applier)) {
-                Thread.yield();
-            }
-            judgeSome(attempts, 2 * verifier.goodBatchSize());
+            judgeSome(attempts, fullBatch() + verifier.goodBatchSize());
             attempts.removeIf(EventCheck.Attempt::endIfDone);
         }
     }
@@ -263,7 +280,6 @@ final class SignaturePool {
      * if every node that is short of time turned to the same oldest events, each of those would be checked by all.
      */
     List<CheckedEvent> finish(List<Event> events, Committee committee) {
-        applier = Thread.currentThread();
         for (Event event : events) {
             if (!event.payload().isEmpty() && !checks.containsKey(event.ref())) {
                 check(event, committee, 0, () -> {});

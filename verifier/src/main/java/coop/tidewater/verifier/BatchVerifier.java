@@ -1,5 +1,7 @@
 package coop.tidewater.verifier;
 
+import org.jspecify.annotations.Nullable;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.SignedMessage;
 import java.util.Arrays;
@@ -29,6 +31,8 @@ public final class BatchVerifier implements Ed25519Verifier {
     private static final int RETRY_ONE_IN = 256;
 
     private final VectorUnit unit;
+    private final List<PublicKey> knownKeys;
+    private @Nullable Equations ofKnownKeys;
 
     /**
      * How far what it has saved against the library is below {@link #MAX_SAVINGS}. One bad signature wastes a joint equation, so
@@ -37,10 +41,16 @@ public final class BatchVerifier implements Ed25519Verifier {
     private final AtomicLong spentNanos = new AtomicLong();
 
     public BatchVerifier() {
-        this(VectorUnit.OF_THIS_PROCESS);
+        this(List.of());
     }
 
-    BatchVerifier(VectorUnit unit) {
+    /** For signatures of which nearly all are by these keys. Small batches then take half as long, but only one runs at a time. */
+    public BatchVerifier(List<PublicKey> knownKeys) {
+        this(VectorUnit.OF_THIS_PROCESS, knownKeys);
+    }
+
+    BatchVerifier(VectorUnit unit, List<PublicKey> knownKeys) {
+        this.knownKeys = knownKeys;
         this.unit = unit;
     }
 
@@ -69,7 +79,7 @@ public final class BatchVerifier implements Ed25519Verifier {
     /** The verdicts on as many of the first as are worth it. */
     private Optional<boolean[]> byVectors(List<SignedMessage> batch) {
         try {
-            return unit.prices().flatMap(prices -> byVectors(batch, prices));
+            return unit.prices().flatMap(prices -> byVectors(batch, knownKeys.isEmpty() ? prices : prices.forKnownKeys()));
         } catch (RuntimeException bug) {
             // Every node would meet the same input, and all would halt.
             unit.foundWrong(bug + ", at one of " + batch);
@@ -93,7 +103,18 @@ public final class BatchVerifier implements Ed25519Verifier {
                 (prices.byLibrary(count) - prices.apart(count)) / RISKED_ONE_IN,
                 prices.byLibrary(count) / RETRY_ONE_IN));
         int inLanes = prices.forLanes(count);
-        return inLanes == 0 ? Optional.empty() : confirmed(batch, unit.holdEach(batch.subList(0, inLanes)));
+        return inLanes == 0 ? Optional.empty() : confirmed(batch, holdEach(batch.subList(0, inLanes)));
+    }
+
+    private boolean[] holdEach(List<SignedMessage> batch) {
+        return knownKeys.isEmpty() ? unit.holdEach(batch) : holdEachByKnownKeys(batch);
+    }
+
+    private synchronized boolean[] holdEachByKnownKeys(List<SignedMessage> batch) {
+        if (ofKnownKeys == null) {
+            ofKnownKeys = new Equations(knownKeys);
+        }
+        return ofKnownKeys.holdEach(batch);
     }
 
     private void save(long nanos) {

@@ -9,6 +9,10 @@ package coop.tidewater.verifier;
  * @param termNanos for each signature in it
  */
 record CheckPrices(int lanes, long libraryNanos, long groupNanos, long sumNanos, long termNanos) {
+    CheckPrices forKnownKeys() {
+        return new CheckPrices(lanes, libraryNanos, groupNanos / 2, sumNanos, termNanos);
+    }
+
     long byLibrary(int count) {
         return count * libraryNanos;
     }

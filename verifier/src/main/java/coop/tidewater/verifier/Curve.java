@@ -167,9 +167,9 @@ final class Curve {
         field.set(GIVEN_Y + set, lane, words);
     }
 
-    /** For both sets, x^2 = u / v. Leaves u (uv)^((p - 5) / 8) in P, which is x or x times the root of -1, if x exists. */
-    void takeRoots() {
-        for (int set = 0; set < SETS; set++) {
+    /** For so many of the sets, x^2 = u / v. Leaves u (uv)^((p - 5) / 8) in P, which is x or x times the root of -1, if x exists. */
+    void takeRoots(int sets) {
+        for (int set = 0; set < sets; set++) {
             field.multiply(GIVEN_Y + set, GIVEN_Y + set, ONE);
             field.square(U + set, GIVEN_Y + set);
             field.multiply(V + set, U + set, D);
@@ -178,29 +178,31 @@ final class Curve {
             field.multiply(UV + set, U + set, V + set);
         }
         // The exponent is 250 ones and then 01. The comments count the ones so far.
-        squareAndMultiply(P, UV, 1, UV); // 2
-        squareAndMultiply(Q, P, 2, P); // 4
-        squareAndMultiply(P, Q, 1, UV); // 5
-        squareAndMultiply(Q, P, 5, P); // 10
-        squareAndMultiply(P, Q, 10, Q); // 20
-        squareAndMultiply(R, P, 20, P); // 40
-        squareAndMultiply(P, R, 10, Q); // 50
-        squareAndMultiply(Q, P, 50, P); // 100
-        squareAndMultiply(R, Q, 100, Q); // 200
-        squareAndMultiply(Q, R, 50, P); // 250
-        squareAndMultiply(P, Q, 2, UV);
-        for (int set = 0; set < SETS; set++) {
+        squareAndMultiply(sets, P, UV, 1, UV); // 2
+        squareAndMultiply(sets, Q, P, 2, P); // 4
+        squareAndMultiply(sets, P, Q, 1, UV); // 5
+        squareAndMultiply(sets, Q, P, 5, P); // 10
+        squareAndMultiply(sets, P, Q, 10, Q); // 20
+        squareAndMultiply(sets, R, P, 20, P); // 40
+        squareAndMultiply(sets, P, R, 10, Q); // 50
+        squareAndMultiply(sets, Q, P, 50, P); // 100
+        squareAndMultiply(sets, R, Q, 100, Q); // 200
+        squareAndMultiply(sets, Q, R, 50, P); // 250
+        squareAndMultiply(sets, P, Q, 2, UV);
+        for (int set = 0; set < sets; set++) {
             field.multiply(P + set, P + set, U + set);
         }
     }
 
-    private void squareAndMultiply(int out, int base, int squarings, int factor) {
+    private void squareAndMultiply(int sets, int out, int base, int squarings, int factor) {
         for (int i = 0, from = base; i < squarings; i++, from = out) {
-            field.square(out, from);
-            field.square(out + 1, from + 1);
+            for (int set = 0; set < sets; set++) {
+                field.square(out + set, from + set);
+            }
         }
-        field.multiply(out, out, factor);
-        field.multiply(out + 1, out + 1, factor + 1);
+        for (int set = 0; set < sets; set++) {
+            field.multiply(out + set, out + set, factor + set);
+        }
     }
 
     /** After {@link #takeRoots}, shelves a set as addends. Returns a bit for each lane whose point is on the curve. */

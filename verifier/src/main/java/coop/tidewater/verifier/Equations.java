@@ -1,5 +1,10 @@
 package coop.tidewater.verifier;
 
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.util.function.IntUnaryOperator;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import static coop.tidewater.verifier.Curve.ADDEND;
 import static coop.tidewater.verifier.Curve.PROJECTIVE_ADDEND;
 
@@ -17,33 +22,32 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Tests 8 (R + kA - SB) = 0, where A is the key, (R, S) the signature, B the base, and k the hash of R, A and the message. It needs the
- * module {@code jdk.incubator.vector}, takes up to 4 MB, and is for one thread at a time.
+ * module {@code jdk.incubator.vector}, takes up to 4 MB and 28 KB for each known key, and is for one thread at a time.
  */
 public final class Equations {
     public static final int MAX_TOGETHER = 512;
 
     private static final int LANES = Field.LANES;
     private static final int MAX_LANES = 16;
-    private static final int KEYS = 0, COMMITMENTS = 1;
+    private static final int COMMITMENTS = 0, KEYS = 1;
     private static final int ELEMENT_BYTES = 32, ELEMENT_WORDS = 4, WEIGHT_BYTES = 16;
     private static final int PRODUCT_TOP = Scalars.LIMBS + Scalars.HALF_LIMBS - 2;
 
-    private static final int KEY_WIDTH = 4, BASE_WIDTH = 8;
-    private static final int[] KEY_WIDTHS = windowsOf(KEY_WIDTH), BASE_WIDTHS = windowsOf(BASE_WIDTH);
-    private static final int KEY_MULTIPLES = (1 << (KEY_WIDTH - 1)) + 1, BASE_MULTIPLES = (1 << (BASE_WIDTH - 1)) + 1;
+    private static final int PARTS_OF_A_KNOWN_KEY = 8;
 
     // The shelf's plan.
     private static final int BASE = Curve.FIRST_FREE_PLACE;
     private static final int MINUS_BASE = BASE ^ 1;
-    private static final int BASE_TABLE = BASE + PROJECTIVE_ADDEND;
-    private static final int KEY_TABLES = BASE_TABLE + BASE_MULTIPLES * PROJECTIVE_ADDEND;
-    private static final int KEY_TABLE_PLACES = KEY_MULTIPLES * PROJECTIVE_ADDEND;
-    private static final int POINTS = KEY_TABLES + LANES * KEY_TABLE_PLACES;
+    private static final int TABLES = BASE + PROJECTIVE_ADDEND;
+    private static final int POINTS = TABLES + LaneSums.placesFor(1, LANES);
     private static final int SUMS = POINTS + MAX_TOGETHER * Curve.SETS * ADDEND;
-    static final int PLACES = SUMS + BucketSum.PLACES;
+    private static final int KNOWN_TABLES = Math.ceilDiv(SUMS + BucketSum.PLACES, PROJECTIVE_ADDEND) * PROJECTIVE_ADDEND;
 
     private final Curve curve;
     private final BucketSum sum;
+    private final LaneSums ofAnyKeys;
+    private final LaneSums ofKnownKeys;
+    private final Map<PublicKey, Integer> knownKeys = new HashMap<>();
     private final MessageDigest sha512;
 
     /** A stream under a secret key, so that nobody can foresee a weight, and none is used twice. */
@@ -55,15 +59,18 @@ public final class Equations {
     private final long[] weight = new long[Scalars.HALF_LIMBS];
     private final long[] keyScalar = new long[Scalars.WIDE_LIMBS];
     private final long[] baseScalar = new long[Scalars.WIDE_LIMBS];
-    private final short[] keyDigits = new short[KEY_WIDTHS.length * LANES];
-    private final short[] baseDigits = new short[BASE_WIDTHS.length * LANES];
     private final int[] places = new int[LANES];
 
     public Equations() {
-        this(new Field(PLACES));
+        this(List.of());
     }
 
-    Equations(Field field) {
+    /** @param known keys whose signatures {@link #holdEach} is to take half as long over */
+    public Equations(List<PublicKey> known) {
+        this(new Field(placesFor(known.size())), known);
+    }
+
+    Equations(Field field, List<PublicKey> known) {
         if (Integer.bitCount(LANES) != 1 || LANES > MAX_LANES) {
             throw new UnsupportedOperationException("vectors of " + LANES + " lanes");
         }
@@ -79,16 +86,19 @@ public final class Equations {
             throw new IllegalStateException("every JDK has SHA-512 and AES", e);
         }
         shelveBase();
+        ofAnyKeys = new LaneSums(curve, TABLES, 1, MINUS_BASE);
+        ofKnownKeys = known.isEmpty() ? ofAnyKeys : new LaneSums(curve, KNOWN_TABLES, PARTS_OF_A_KNOWN_KEY, MINUS_BASE);
+        for (int first = 0; first < known.size(); first += LANES) {
+            learn(groupAt(first, known), first);
+        }
+    }
+
+    static int placesFor(int knownKeys) {
+        return KNOWN_TABLES + (knownKeys == 0 ? 0 : LaneSums.placesFor(PARTS_OF_A_KNOWN_KEY, knownKeys));
     }
 
     public static int lanes() {
         return LANES;
-    }
-
-    private static int[] windowsOf(int width) {
-        return IntStream.range(0, ELEMENT_BYTES * Byte.SIZE / width)
-                .map(_ -> width)
-                .toArray();
     }
 
     private void shelveBase() {
@@ -98,10 +108,24 @@ public final class Equations {
         for (int lane = 0; lane < LANES; lane++) {
             curve.setCompressed(KEYS, lane, words);
         }
-        curve.takeRoots();
+        curve.takeRoots(Curve.SETS);
         curve.shelveDecompressed(KEYS, 0, BASE, 0);
-        Arrays.fill(places, MINUS_BASE);
-        shelveMultiples(BASE_TABLE, BASE_MULTIPLES, 0);
+    }
+
+    /** A key that is not on the curve stays unknown. */
+    private void learn(List<PublicKey> group, int firstNumber) {
+        int odd = 0;
+        for (int lane = 0; lane < group.size(); lane++) {
+            odd |= setCompressed(KEYS, lane, group.get(lane).bytes()) << lane;
+        }
+        curve.takeRoots(Curve.SETS);
+        int onCurve = shelveDecompressed(KEYS, odd, 0);
+        ofKnownKeys.shelveKeys(placesOf(KEYS), firstNumber);
+        for (int lane = 0; lane < group.size(); lane++) {
+            if (Curve.has(onCurve, lane)) {
+                knownKeys.put(group.get(lane), firstNumber + lane);
+            }
+        }
     }
 
     /**
@@ -149,8 +173,8 @@ public final class Equations {
         var verdicts = new boolean[batch.size()];
         for (int first = 0; first < batch.size(); first += LANES) {
             List<SignedMessage> group = groupAt(first, batch);
-            int sound = shelvePoints(group, 0);
-            int holding = sound & solve(group);
+            boolean areKnown = group.stream().allMatch(signed -> knownKeys.containsKey(signed.key()));
+            int holding = areKnown ? solveForKnownKeys(group) : solveForAnyKeys(group);
             for (int lane = 0; lane < group.size(); lane++) {
                 verdicts[first + lane] = Curve.has(holding, lane);
             }
@@ -158,69 +182,70 @@ public final class Equations {
         return verdicts;
     }
 
-    /** Straus's method. A lane without a sound signature computes rubbish, which reaches no other lane. */
-    private int solve(List<SignedMessage> group) {
+    private int solveForAnyKeys(List<SignedMessage> group) {
+        int sound = shelvePoints(group, 0);
+        ofAnyKeys.shelveKeys(placesOf(KEYS), 0);
+        return sound & solve(group, ofAnyKeys, lane -> lane);
+    }
+
+    private int solveForKnownKeys(List<SignedMessage> group) {
+        int odd = setCommitments(group);
+        curve.takeRoots(COMMITMENTS + 1);
+        int sound = wellFormed(group) & shelveDecompressed(COMMITMENTS, odd, 0);
+        return sound & solve(group, ofKnownKeys, lane -> Objects.requireNonNull(knownKeys.get(group.get(lane).key())));
+    }
+
+    private int solve(List<SignedMessage> group, LaneSums sums, IntUnaryOperator keyOfLane) {
         for (int lane = 0; lane < group.size(); lane++) {
             readScalars(group.get(lane));
-            Scalars.digits(keyDigits, lane, LANES, challenge, KEY_WIDTHS);
-            Scalars.digits(baseDigits, lane, LANES, response, BASE_WIDTHS);
+            sums.set(lane, keyOfLane.applyAsInt(lane), challenge, response);
         }
-        Arrays.setAll(places, lane -> placeOf(lane, KEYS));
-        shelveMultiples(KEY_TABLES, KEY_MULTIPLES, KEY_TABLE_PLACES);
-        curve.clear();
-        for (int window = KEY_WIDTHS.length - 1; window >= 0; window--) {
-            addMultiples(KEY_TABLES, KEY_TABLE_PLACES, keyDigits, window);
-            if (window * KEY_WIDTH % BASE_WIDTH == 0) {
-                addMultiples(BASE_TABLE, 0, baseDigits, window * KEY_WIDTH / BASE_WIDTH);
-            }
-            if (window > 0) {
-                curve.doubleTimes(KEY_WIDTH);
-            }
-        }
-        Arrays.setAll(places, lane -> placeOf(lane, COMMITMENTS));
-        curve.addAffine(places, 0);
+        sums.sum();
+        curve.addAffine(placesOf(COMMITMENTS), 0);
         return curve.smallLanes();
     }
 
-    /** Of the addends at {@link #places}, from 0 times on. */
-    private void shelveMultiples(int table, int multiples, int stride) {
-        curve.clear();
-        curve.shelveProjective(table, stride);
-        for (int multiple = 1; multiple < multiples; multiple++) {
-            curve.addAffine(places, 0);
-            curve.shelveProjective(table + multiple * PROJECTIVE_ADDEND, stride);
-        }
+    private int[] placesOf(int set) {
+        Arrays.setAll(places, lane -> placeOf(lane, set));
+        return places;
     }
 
-    private void addMultiples(int table, int stride, short[] digits, int window) {
-        for (int lane = 0; lane < LANES; lane++) {
-            int digit = digits[window * LANES + lane];
-            places[lane] = table + lane * stride + Math.abs(digit) * PROJECTIVE_ADDEND + (digit >>> 31);
-        }
-        curve.addProjective(places);
-    }
-
-    private static List<SignedMessage> groupAt(int first, List<SignedMessage> batch) {
+    private static <T> List<T> groupAt(int first, List<T> batch) {
         return batch.subList(first, Math.min(batch.size(), first + LANES));
     }
 
     /** Decompresses A and R. Returns a bit for each signature of which only the equation is still open. */
     int shelvePoints(List<SignedMessage> group, int firstIndex) {
-        int wellFormed = 0;
+        int oddCommitments = setCommitments(group);
         int oddKeys = 0;
-        int oddCommitments = 0;
         for (int lane = 0; lane < group.size(); lane++) {
-            SignedMessage signed = group.get(lane);
-            wellFormed |= signed.isWellFormed() ? 1 << lane : 0;
-            oddKeys |= setCompressed(KEYS, lane, signed.key().bytes()) << lane;
-            oddCommitments |=
-                    setCompressed(COMMITMENTS, lane, signed.signature().bytes()) << lane;
+            oddKeys |= setCompressed(KEYS, lane, group.get(lane).key().bytes()) << lane;
         }
-        curve.takeRoots();
-        int stride = Curve.SETS * ADDEND;
-        return wellFormed
-                & curve.shelveDecompressed(KEYS, oddKeys, placeOf(firstIndex, KEYS), stride)
-                & curve.shelveDecompressed(COMMITMENTS, oddCommitments, placeOf(firstIndex, COMMITMENTS), stride);
+        curve.takeRoots(Curve.SETS);
+        return wellFormed(group)
+                & shelveDecompressed(KEYS, oddKeys, firstIndex)
+                & shelveDecompressed(COMMITMENTS, oddCommitments, firstIndex);
+    }
+
+    private static int wellFormed(List<SignedMessage> group) {
+        int lanes = 0;
+        for (int lane = 0; lane < group.size(); lane++) {
+            lanes |= group.get(lane).isWellFormed() ? 1 << lane : 0;
+        }
+        return lanes;
+    }
+
+    /** Returns their sign bits. */
+    private int setCommitments(List<SignedMessage> group) {
+        int odd = 0;
+        for (int lane = 0; lane < group.size(); lane++) {
+            odd |= setCompressed(COMMITMENTS, lane, group.get(lane).signature().bytes()) << lane;
+        }
+        return odd;
+    }
+
+    private int shelveDecompressed(int set, int oddLanes, int firstIndex) {
+        return curve.shelveDecompressed(set, oddLanes, placeOf(firstIndex, set), Curve.SETS * ADDEND);
     }
 
     /** Returns the sign bit. */

@@ -25,22 +25,26 @@ class BatchVerifierTest {
 
     private static BatchVerifier on(VectorUnit unit, CheckPrices prices) {
         unit.setPrices(Optional.of(prices));
-        return new BatchVerifier(unit);
+        return new BatchVerifier(unit, List.of());
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3, 4, 8, 10, 13, 40, 512, 513, 1030})
     void everyWayGivesTheLibrarysVerdicts(int count) {
         var unit = new VectorUnit();
+        var second = new VectorUnit();
+        second.setPrices(Optional.of(WIDE));
         for (int oneIn : new int[] {7, Math.max(1, count), Integer.MAX_VALUE}) {
             List<SignedMessage> batch = Signed.withForgeries(count, oneIn);
 
             assertThat(on(unit, WIDE).verify(batch))
                     .isEqualTo(ONE_BY_ONE.verify(batch))
-                    .isEqualTo(on(unit, NARROW).verify(batch));
+                    .isEqualTo(new BatchVerifier(second, Signed.keysOf(batch.subList(0, count - count / 8))).verify(batch))
+.isEqualTo(on(unit, NARROW).verify(batch));
         }
-        assertThat(unit.hasBeenWrong()).isFalse();
+        assertThat(unit.hasBeenWrong() || second.hasBeenWrong()).isFalse();
         assertThat(unit.checkedCount() > 0).isEqualTo(count > 3);
+        assertThat(second.checkedCount() > 0).isEqualTo(count > 1);
     }
 
     private static VectorUnit alwaysSaying(boolean verdict) {

@@ -91,10 +91,11 @@ class KernelsTest {
     @Test
     void theFormulasStayWithinTheLimit() {
         var field = new WatchedField();
-        var equations = new Equations(field);
+        var equations = new Equations(field, Signed.keysOf(Signed.good(1)));
 
         assertThat(equations.holdTogether(Signed.good(9))).isTrue();
         assertThat(equations.holdEach(Signed.good(1))).containsOnly(true);
+        assertThat(equations.holdEach(Signed.good(2))).containsOnly(true);
 
         assertThat(field.loosestProduct).isEqualTo(MAX_LOOSENESS);
         assertThat(field.loosestShelved).isEqualTo(MAX_SHELVED_LOOSENESS);
@@ -131,12 +132,12 @@ class KernelsTest {
 
     private static final class WatchedField extends Field {
         private final int[] registers = new int[REGISTERS];
-        private final int[] shelf = new int[Equations.PLACES];
+        private final int[] shelf = new int[Equations.placesFor(1)];
         int loosestProduct;
         int loosestShelved;
 
         WatchedField() {
-            super(Equations.PLACES);
+            super(Equations.placesFor(1));
         }
 
         private void noteProduct(int out, int a, int b) {

@@ -1,5 +1,6 @@
 package coop.tidewater.verifier;
 
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SignedMessage;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.util.ArrayList;
@@ -19,6 +20,10 @@ final class Signed {
             batch.add(new SignedMessage(key.publicKey(), seed, key.sign(seed)));
         }
         return batch;
+    }
+
+    static List<PublicKey> keysOf(List<SignedMessage> batch) {
+        return batch.stream().map(SignedMessage::key).distinct().toList();
     }
 
     static List<SignedMessage> withForgeries(int count, int oneIn) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Holds both forms of the {@link Equations} against the library. Each is asked by itself, since a node's fallbacks would hide an error. */
+/** Holds all forms of the {@link Equations} against the library. Each is asked by itself, since a node's fallbacks would hide an error. */
 final class VerdictComparison {
     private static final int ODD_ONE_IN = 8;
     private static final int MAX_COMPANIONS = 24;
@@ -56,8 +56,10 @@ final class VerdictComparison {
             counts.merge(kind, (long) made.size(), Long::sum);
         }
         boolean[] verdicts = equations.holdEach(all);
+        boolean[] byKnownKeys = new Equations(all.stream().map(SignedMessage::key).toList().reversed()).holdEach(all);
         for (int index = 0; index < verdicts.length; index++) {
             require(verdicts[index] == expected.get(index), "a lane", List.of(all.get(index)));
+            require(byKnownKeys[index] == expected.get(index), "a known key's lane", List.of(all.get(index)));
         }
         require(equations.holdTogether(good), "the joint equation", good);
         List<SignedMessage> copies = Collections.nCopies(1 + goodCount / 8, good.getFirst());

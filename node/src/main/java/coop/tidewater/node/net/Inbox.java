@@ -1,5 +1,8 @@
 package coop.tidewater.node.net;
 
+import coop.tidewater.verifier.BatchVerifier;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -13,15 +16,18 @@ import java.util.concurrent.Executor;
  */
 final class Inbox {
     private final Executor loop;
-    private final Ed25519Verifier verifier;
     private final List<CompactEvent> events = new ArrayList<>();
     private final List<PublicKey> keys = new ArrayList<>();
     private final List<Runnable> heldBack = new ArrayList<>();
+    private Ed25519Verifier verifier = Ed25519Verifier.ONE_BY_ONE;
 
     /** @param loop runs a task once the present pass has ended */
-    Inbox(Executor loop, Ed25519Verifier verifier) {
+    Inbox(Executor loop) {
         this.loop = loop;
-        this.verifier = verifier;
+    }
+
+    void follow(Roster roster) {
+        verifier = new BatchVerifier(roster.seats().stream().map(Seat::nodeKey).toList());
     }
 
     /** To be called before the event is {@linkplain #tell told} of. */

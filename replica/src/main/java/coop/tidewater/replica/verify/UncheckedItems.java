@@ -54,9 +54,10 @@ final class UncheckedItems {
             List<Case> cases = byCreator.get(creator);
             cleared[creator] *= kept;
             cases.removeIf(isSettled);
-            counts[creator] = cases.stream()
-                    .mapToLong(open -> open.event.payload().count())
-                    .sum();
+            counts[creator] = 0;
+            for (Case open : cases) {
+                counts[creator] += open.event.payload().count();
+            }
         }
         long[] sorted = counts.clone();
         Arrays.sort(sorted);

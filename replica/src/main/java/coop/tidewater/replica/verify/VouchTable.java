@@ -1,65 +1,81 @@
 package coop.tidewater.replica.verify;
 
 import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.event.Slot;
-import java.util.Arrays;
-import java.util.BitSet;
+import coop.tidewater.protocol.event.EventRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has vouched for one round's events, the first of each slot only. It is searched 300,000 times a second, so it is
- * laid out as a vouch reads it: neighbouring creators side by side, and a row of bits for each voucher.
+ * Who has vouched for one round's events, the first of each creator only. It is searched 300,000 times a second, so it is
+ * laid out as a vouch reads it: flat arrays by creator, and a row of bits for each voucher.
  */
 final class VouchTable {
     /** An event with items, and what has been done about their signatures. */
     static final class Case {
         final Event event;
-        /** On the ring, from its creator to this node. The nearer vouchers are within these, the creator included. */
-        final int steps;
-
-        int vouchers;
-        int nearerVouchers;
         boolean isChecked;
         boolean isFoundGood;
+        boolean isVouchedFor;
         long orderedRound = Long.MAX_VALUE;
 
-        Case(Event event, int steps) {
+        Case(Event event) {
             this.event = event;
-            this.steps = steps;
         }
     }
 
-    private final BitSet[] cellsByVoucher;
-    private @Nullable Case[] cases = {};
+    private final int seats;
+    private final int self;
+    private final @Nullable Case[] cases;
+    private final @Nullable EventRef[] refs;
+    private final short[] vouchers;
+    private final short[] nearerVouchers;
+    private final long[] hasVouched;
 
-    VouchTable(int rosterSize) {
-        cellsByVoucher = new BitSet[rosterSize];
-        Arrays.setAll(cellsByVoucher, _ -> new BitSet());
+    VouchTable(int seats, int self) {
+        this.seats = seats;
+        this.self = self;
+        cases = new Case[seats];
+        refs = new EventRef[seats];
+        vouchers = new short[seats];
+        nearerVouchers = new short[seats];
+        hasVouched = new long[Math.ceilDiv(seats * seats, Long.SIZE)];
     }
 
     void open(Case fresh) {
-        int cell = cellOf(fresh.event.ref().packedSlot());
-        cases = cell < cases.length ? cases : Arrays.copyOf(cases, 2 * cell + 1);
-        cases[cell] = fresh;
+        int creator = fresh.event.creator();
+        cases[creator] = fresh;
+        refs[creator] = fresh.event.ref();
+        vouchers[creator] = 0;
     }
 
     @Nullable
-    Case find(long packedSlot) {
-        return cellOf(packedSlot) < cases.length ? cases[cellOf(packedSlot)] : null;
+    Case caseOf(int creator) {
+        return cases[creator];
     }
 
-    /** Returns the slot's case, unless it has none or has had this voucher before. */
     @Nullable
-    Case enter(long packedSlot, int voucher) {
-        Case found = find(packedSlot);
-        if (found == null || cellsByVoucher[voucher].get(cellOf(packedSlot))) {
-            return null;
+    EventRef refOf(int creator) {
+        return creator < seats ? refs[creator] : null;
+    }
+
+    /** Returns how many vouchers the creator's case now has, or 0 if there is none, or it has had this voucher before. */
+    int enter(int creator, int voucher) {
+        int bit = voucher * seats + creator;
+        if (refOf(creator) == null || (hasVouched[bit / Long.SIZE] & (1L << bit)) != 0) {
+            return 0;
         }
-        cellsByVoucher[voucher].set(cellOf(packedSlot));
-        return found;
+        hasVouched[bit / Long.SIZE] |= 1L << bit;
+        if (steps(creator, voucher, seats) < steps(creator, self, seats)) {
+            nearerVouchers[creator]++;
+        }
+        return ++vouchers[creator];
     }
 
-    private int cellOf(long packedSlot) {
-        return Slot.indexOf(packedSlot) * cellsByVoucher.length + Slot.creatorOf(packedSlot);
+    /** Those on the ring between the creator and this node, the creator included. */
+    int nearerVouchersOf(int creator) {
+        return nearerVouchers[creator];
+    }
+
+    static int steps(int from, int to, int seats) {
+        return to < from ? to - from + seats : to - from;
     }
 }

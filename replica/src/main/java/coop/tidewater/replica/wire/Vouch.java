@@ -33,7 +33,7 @@ public record Vouch(long epoch, long[] slots, Hash fingerprint, List<EventRef> k
 
     /** How many nodes check each event, its creator included: one more than can be lying, and some spares. */
     public static int vouchersWanted(Roster roster) {
-        return roster.tolerated() + 1 + roster.size() / SEATS_PER_SPARE;
+        return roster.tolerated() + 1 + Math.ceilDiv(roster.size() / SEATS_PER_SPARE, 2);
     }
 
     public boolean isFor(EventRef[] events) {
