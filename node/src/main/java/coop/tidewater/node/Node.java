@@ -162,7 +162,9 @@ public final class Node implements AutoCloseable {
                 network,
                 platform.newVerifier(),
                 spotChecker,
-                threads.pool("signatures", 1), threads.humblePool("signature-help", helpers), helpers,
+                threads.pool("signatures", 1),
+                threads.humblePool("signature-help", helpers),
+                helpers,
                 new Prefetcher(ledger, threads.humblePool("prefetch", Prefetcher.THREADS)));
         var logAhead = new LogAheadOfLedger(ledger, recovery.events(), data.firstOpenEpoch());
         var applier =

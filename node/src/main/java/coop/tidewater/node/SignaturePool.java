@@ -72,7 +72,6 @@ final class SignaturePool {
     private final Queue<EventCheck> trusted = new ConcurrentLinkedQueue<>();
     private final Queue<EventCheck> ranked = new PriorityBlockingQueue<>(1, BY_RANK);
 
-
     /** Those that no thread has begun and that are not trusted, with the sum of their items. */
     private final Set<EventCheck> waiting = ConcurrentHashMap.newKeySet();
 

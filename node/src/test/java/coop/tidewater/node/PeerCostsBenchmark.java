@@ -84,7 +84,9 @@ class PeerCostsBenchmark implements Mesh.Listener {
             NETWORK,
             new BatchVerifier(),
             new SpotChecker(NETWORK, 0, new SecureRandom(), (_, _) -> {}),
-            checkers, checkers, 2,
+            checkers,
+            checkers,
+            2,
             _ -> {});
     private final CountDownLatch linked = new CountDownLatch(2 * (SEATS - 1));
 

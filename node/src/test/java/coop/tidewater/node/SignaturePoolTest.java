@@ -46,8 +46,8 @@ class SignaturePoolTest {
     private final List<String> halts = new ArrayList<>();
     private final SpotChecker spotChecker =
             new SpotChecker(NETWORK, ROSTER.seat(1).id(), new SplittableRandom(1), (_, reason) -> halts.add(reason));
-    private final SignaturePool pool =
-            new SignaturePool(NETWORK, Ed25519Verifier.ONE_BY_ONE, spotChecker, turns::add, turns::add, THREADS - 1, _ -> {});
+    private final SignaturePool pool = new SignaturePool(
+            NETWORK, Ed25519Verifier.ONE_BY_ONE, spotChecker, turns::add, turns::add, THREADS - 1, _ -> {});
     private final List<Event> vouchedFor = new ArrayList<>();
 
     @Test
@@ -64,8 +64,8 @@ class SignaturePoolTest {
     @Test
     void eventsShareABatchAndAForgeryInItCountsAgainstItsOwnEventOnly() {
         var sizes = new ArrayList<Integer>();
-        var batching =
-                new SignaturePool(NETWORK, new WatchedVerifier(4, sizes), spotChecker, turns::add, turns::add, THREADS - 1, _ -> {});
+        var batching = new SignaturePool(
+                NETWORK, new WatchedVerifier(4, sizes), spotChecker, turns::add, turns::add, THREADS - 1, _ -> {});
         List<Event> events = List.of(eventOf(0, NETWORK, 3), eventOf(2, Hash.ZERO, 2), eventOf(3, NETWORK, 20));
         events.forEach(event -> batching.check(event, COMMITTEE, event.creator(), () -> vouchedFor.add(event)));
 
@@ -103,7 +103,9 @@ class SignaturePoolTest {
                 NETWORK,
                 Ed25519Verifier.ONE_BY_ONE,
                 new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, (_, reason) -> halts.add(reason)),
-                turns::add, turns::add, 0,
+                turns::add,
+                turns::add,
+                0,
                 _ -> {});
         Event forged = check(0, Hash.ZERO);
         turns.clear();

@@ -1,14 +1,14 @@
 package coop.tidewater.verifier;
 
-import org.jspecify.annotations.Nullable;
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SignedMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks each batch in the cheapest way: by one equation for all, by one in each lane, or by the library. The library also confirms
@@ -44,7 +44,7 @@ public final class BatchVerifier implements Ed25519Verifier {
         this(List.of());
     }
 
-    /** For signatures of which nearly all are by these keys. Small batches then take half as long, but only one runs at a time. */
+    /** For signatures of which nearly all are by these keys. Small batches then take two fifths less, but only one runs at a time. */
     public BatchVerifier(List<PublicKey> knownKeys) {
         this(VectorUnit.OF_THIS_PROCESS, knownKeys);
     }
@@ -79,7 +79,8 @@ public final class BatchVerifier implements Ed25519Verifier {
     /** The verdicts on as many of the first as are worth it. */
     private Optional<boolean[]> byVectors(List<SignedMessage> batch) {
         try {
-            return unit.prices().flatMap(prices -> byVectors(batch, knownKeys.isEmpty() ? prices : prices.forKnownKeys()));
+            return unit.prices()
+                    .flatMap(prices -> byVectors(batch, knownKeys.isEmpty() ? prices : prices.forKnownKeys()));
         } catch (RuntimeException bug) {
             // Every node would meet the same input, and all would halt.
             unit.foundWrong(bug + ", at one of " + batch);

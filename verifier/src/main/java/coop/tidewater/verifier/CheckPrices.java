@@ -10,7 +10,7 @@ package coop.tidewater.verifier;
  */
 record CheckPrices(int lanes, long libraryNanos, long groupNanos, long sumNanos, long termNanos) {
     CheckPrices forKnownKeys() {
-        return new CheckPrices(lanes, libraryNanos, groupNanos / 2, sumNanos, termNanos);
+        return new CheckPrices(lanes, libraryNanos, groupNanos * 3 / 5, sumNanos, termNanos);
     }
 
     long byLibrary(int count) {

@@ -1,21 +1,20 @@
 package coop.tidewater.verifier;
 
-import coop.tidewater.protocol.crypto.PublicKey;
-import java.util.function.IntUnaryOperator;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
 import static coop.tidewater.verifier.Curve.ADDEND;
 import static coop.tidewater.verifier.Curve.PROJECTIVE_ADDEND;
 
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SignedMessage;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -41,7 +40,8 @@ public final class Equations {
     private static final int TABLES = BASE + PROJECTIVE_ADDEND;
     private static final int POINTS = TABLES + LaneSums.placesFor(1, LANES);
     private static final int SUMS = POINTS + MAX_TOGETHER * Curve.SETS * ADDEND;
-    private static final int KNOWN_TABLES = Math.ceilDiv(SUMS + BucketSum.PLACES, PROJECTIVE_ADDEND) * PROJECTIVE_ADDEND;
+    private static final int KNOWN_TABLES =
+            Math.ceilDiv(SUMS + BucketSum.PLACES, PROJECTIVE_ADDEND) * PROJECTIVE_ADDEND;
 
     private final Curve curve;
     private final BucketSum sum;
@@ -65,7 +65,7 @@ public final class Equations {
         this(List.of());
     }
 
-    /** @param known keys whose signatures {@link #holdEach} is to take half as long over */
+    /** @param known keys whose signatures {@link #holdEach} checks by tables that are kept */
     public Equations(List<PublicKey> known) {
         this(new Field(placesFor(known.size())), known);
     }
@@ -192,7 +192,12 @@ public final class Equations {
         int odd = setCommitments(group);
         curve.takeRoots(COMMITMENTS + 1);
         int sound = wellFormed(group) & shelveDecompressed(COMMITMENTS, odd, 0);
-        return sound & solve(group, ofKnownKeys, lane -> Objects.requireNonNull(knownKeys.get(group.get(lane).key())));
+        return sound
+                & solve(
+                        group,
+                        ofKnownKeys,
+                        lane -> Objects.requireNonNull(
+                                knownKeys.get(group.get(lane).key())));
     }
 
     private int solve(List<SignedMessage> group, LaneSums sums, IntUnaryOperator keyOfLane) {

@@ -139,7 +139,9 @@ class ArithmeticTest {
         var equations = new Equations();
 
         assertThat(equations.holdEach(cases)).contains(true, false).isEqualTo(Ed25519Verifier.ONE_BY_ONE.verify(cases));
-        assertThat(cases).allMatch(signed -> new Equations(List.of(signed.key())).holdEach(List.of(signed))[0] == signed.holds());
+        assertThat(cases)
+                .allMatch(
+                        signed -> new Equations(List.of(signed.key())).holdEach(List.of(signed))[0] == signed.holds());
         assertThat(cases).allMatch(signed -> equations.holdTogether(List.of(signed)) == signed.holds());
     }
 

@@ -39,12 +39,13 @@ class BatchVerifierTest {
 
             assertThat(on(unit, WIDE).verify(batch))
                     .isEqualTo(ONE_BY_ONE.verify(batch))
-                    .isEqualTo(new BatchVerifier(second, Signed.keysOf(batch.subList(0, count - count / 8))).verify(batch))
-.isEqualTo(on(unit, NARROW).verify(batch));
+                    .isEqualTo(new BatchVerifier(second, Signed.keysOf(batch.subList(0, count - count / 8)))
+                            .verify(batch))
+                    .isEqualTo(on(unit, NARROW).verify(batch));
         }
         assertThat(unit.hasBeenWrong() || second.hasBeenWrong()).isFalse();
         assertThat(unit.checkedCount() > 0).isEqualTo(count > 3);
-        assertThat(second.checkedCount() > 0).isEqualTo(count > 1);
+        assertThat(second.checkedCount() > 0).isEqualTo(count > 2);
     }
 
     private static VectorUnit alwaysSaying(boolean verdict) {

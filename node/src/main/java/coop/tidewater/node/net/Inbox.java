@@ -1,11 +1,11 @@
 package coop.tidewater.node.net;
 
-import coop.tidewater.verifier.BatchVerifier;
-import coop.tidewater.protocol.roster.Seat;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.verifier.BatchVerifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

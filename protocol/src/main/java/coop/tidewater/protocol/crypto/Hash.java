@@ -17,7 +17,6 @@ public record Hash(long first, long second, long third, long fourth) implements 
     public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::newDigest);
 
     public static Hash of(byte[] message) {
         return of(message, 0, message.length);
@@ -28,9 +27,7 @@ public record Hash(long first, long second, long third, long fourth) implements 
     }
 
     public static Hash of(byte[] message, int offset, int length) {
-        MessageDigest digest = DIGEST.get();
-        digest.update(message, offset, length);
-        return fromBytes(digest.digest());
+        return Sha256.ofThisThread().of(message, offset, length);
     }
 
     public static MessageDigest newDigest() {

@@ -1,7 +1,6 @@
 package coop.tidewater.protocol.crypto;
 
 import coop.tidewater.protocol.wire.Encoder;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,7 +10,6 @@ public final class Merkle {
 
     private static final byte LEAF_PREFIX = 0;
     private static final byte NODE_PREFIX = 1;
-    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::newDigest);
 
     private Merkle() {}
 
@@ -24,17 +22,11 @@ public final class Merkle {
     }
 
     public static Hash leafHash(byte[] leaf, int offset, int length) {
-        MessageDigest digest = DIGEST.get();
-        digest.update(LEAF_PREFIX);
-        digest.update(leaf, offset, length);
-        return Hash.fromBytes(digest.digest());
+        return Sha256.ofThisThread().of(LEAF_PREFIX, leaf, offset, length);
     }
 
     public static Hash nodeHash(Hash left, Hash right) {
-        Encoder node = new Encoder(1 + 2 * Hash.BYTES).octet(NODE_PREFIX);
-        left.encode(node);
-        right.encode(node);
-        return Hash.of(node);
+        return Sha256.ofThisThread().of(NODE_PREFIX, left, right);
     }
 
     /** Whether the path, leaf's sibling first, shows this leaf at this index of a tree of this size and root. */

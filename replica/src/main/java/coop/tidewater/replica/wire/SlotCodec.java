@@ -85,9 +85,13 @@ final class SlotCodec {
         }
         require(count <= maxCount, "there are too many slots");
         var slots = new long[count];
-        for (Layer layer : layers) {
-            for (int creator = layer.creators.length(); (creator = layer.creators.previousSetBit(creator - 1)) >= 0; ) {
-                slots[--count] = Slot.pack(creator, layer.round, 0);
+        int next = 0;
+        for (Layer layer : layers.reversed()) {
+            long[] words = layer.creators.toLongArray();
+            for (int word = 0; word < words.length; word++) {
+                for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                    slots[next++] = Slot.pack(word * Long.SIZE + Long.numberOfTrailingZeros(bits), layer.round, 0);
+                }
             }
         }
         return slots;
