@@ -39,10 +39,10 @@ import java.util.stream.Stream;
  */
 public final class RunPayer {
     /** A run begins as if its receipts took this long. */
-    public static final long SLOW_RECEIPT_MILLIS = 1_000;
+    public static final long SLOW_RECEIPT_MILLIS = 2_000;
 
     private static final long YIELD_MILLIS = 1_000;
-    private static final int LEAST_ROUND_TRIPS = 10;
+    private static final int LEAST_ROUND_TRIPS = 8;
     private static final int MOST_ROUND_TRIPS = 15;
     private static final int MAX_WINDOW = 512;
     private static final int RECEIPTS_ASKED_AT_ONCE = 64;
@@ -103,7 +103,7 @@ public final class RunPayer {
 
     /**
      * How many batches to keep in flight. A window in proportion to the run makes runs that begin together end together, and
-     * keeps their sum steady. It is a tenth while receipts are quick, and shrinks to a fifteenth as they slow: every other
+     * keeps their sum steady. It is an eighth while receipts are quick, and shrinks to a fifteenth as they slow: every other
      * member waits as long. A window without those bounds swings (journal 312).
      *
      * @param waitMillis what the last receipt took
