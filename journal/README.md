@@ -113,6 +113,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [321](321-used-numbers-in-pages.md) Used numbers move to pages
 - [322](322-a-network-with-full-quotas.md) A network with every memory budget spent
 - [641](641-the-state-once-off-the-heap.md) The state once, off the heap: ten million members fit, and it is no faster
+- [701](701-applying-with-less-work.md) Applying with less work, and its roofline
+- [702](702-a-larger-window-for-pay-runs.md) A larger window for pay runs
 - [642](642-salts-cards-and-the-conversion.md) Salts, cards, and the conversion of version 1's state
 - [643](643-a-returning-node-fetches-what-changed.md) A returning node fetches what changed
 - [710](710-a-state-that-outgrows-memory.md) A state that outgrows memory

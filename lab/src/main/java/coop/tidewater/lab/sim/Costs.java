@@ -70,7 +70,7 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     static final double BLS_CHECK = 1_100;
     private static final double BLS_ADDITION = 2;
 
-    /** What applying one payment of a batch takes, against an action: 3.1 and 7.6 µs in {@code LedgerBenchmark}. */
+    /** What applying one payment of a batch takes, against an action: 2.4 and 5.9 µs in {@code LedgerBenchmark}. */
     private static final double PAYMENT_SHARE = 0.4;
 
     Costs(long syncMicros, double applyMicrosPerItem) {
