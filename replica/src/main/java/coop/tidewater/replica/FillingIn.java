@@ -6,7 +6,7 @@ import coop.tidewater.replica.sync.LineFiller;
 import java.util.Optional;
 
 /** What a node that was away has yet to fill in of the past, before it is back. */
-final class Backfill {
+final class FillingIn {
     final GapFiller gaps;
     final LineFiller lines;
 
@@ -14,7 +14,7 @@ final class Backfill {
     private Optional<String> shardsAwaited = Optional.empty();
     private boolean isBack;
 
-    Backfill(GapFiller gaps, LineFiller lines) {
+    FillingIn(GapFiller gaps, LineFiller lines) {
         this.gaps = gaps;
         this.lines = lines;
     }
