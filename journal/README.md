@@ -160,6 +160,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [history-1](history-1-shards-over-a-thin-link.md) Shards came too slowly over a thin link
 - [752](752-coding-waits-at-the-peak.md) Coding waits at the peak
 - [753](753-why-the-protocols-for-gaps-stay.md) Why the protocols for gaps and the archiver stay
+- [755](755-old-reads-waited-in-a-line.md) Old reads waited in a line at their holder
 - [697](697-one-block-a-round-trip.md) Old ledgers fetched one block a round trip from the only sound one
 - [700](700-pruning-overtook-the-repair-of-shards.md) Pruning overtook the repair of shards
 

@@ -10,14 +10,16 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the peers that are catching up. */
 public final class SyncServer {
@@ -37,34 +39,50 @@ public final class SyncServer {
         /** The most that a peer had cost when its turn came. Nobody saves up by not asking: its count goes on from here. */
         long levelMillis;
 
-        @Nullable
-        Reading reading;
+        /** Each with what takes its request off the peer's list. That is done once the answer has nearly left. */
+        final Map<Reading, Runnable> readings = new HashMap<>();
 
-        Runnable endTurn = () -> {};
+        final List<Runnable> answered = new ArrayList<>();
 
         Line(Lane lane) {
             this.lane = lane;
         }
 
         void tick() {
-            if (reading != null || turns.isEmpty() || sendQueue.waitingBytes(lane) >= Message.Slice.MAX_BYTES) {
-                return;
-            }
-            endTurn.run();
-            turns.values().removeIf(Map::isEmpty);
-            Map.Entry<Integer, Map<Message.Request, Long>> turn = turns.entrySet().stream()
-                    .min(Comparator.comparing(each -> spentMillis.getOrDefault(each.getKey(), 0L)))
-                    .orElse(null);
-            if (turn != null) {
-                turns.putLast(turn.getKey(), turn.getValue());
-                Message.Request oldest = turn.getValue().keySet().iterator().next();
-                endTurn = () -> turn.getValue().remove(oldest);
-                reading = new Reading(turn.getKey(), oldest);
-                beganMillis = clock.nowMillis();
-                effects.serve(turn.getKey(), oldest);
+            for (int room = (lane == Lane.CELLS ? CELLS_READ_AT_ONCE : 1) - readings.size();
+                    room > 0 && !turns.isEmpty() && sendQueue.waitingBytes(lane) < Message.Slice.MAX_BYTES;
+                    room--) {
+                answered.forEach(Runnable::run);
+                answered.clear();
+                turns.values().removeIf(Map::isEmpty);
+                Optional<Reading> next = turns.keySet().stream()
+                        .flatMap(peer -> oldestUnread(peer).stream())
+                        .min(Comparator.comparing(each -> spentMillis.getOrDefault(each.peer, 0L)));
+                if (next.isEmpty()) {
+                    return;
+                }
+                begin(next.get());
             }
         }
+
+        Optional<Reading> oldestUnread(int peer) {
+            return turns.getOrDefault(peer, Map.of()).keySet().stream()
+                    .map(request -> new Reading(peer, request))
+                    .filter(reading -> !readings.containsKey(reading))
+                    .findFirst();
+        }
+
+        void begin(Reading reading) {
+            Map<Message.Request, Long> requests = Objects.requireNonNull(turns.get(reading.peer));
+            turns.putLast(reading.peer, requests);
+            readings.put(reading, () -> requests.remove(reading.request));
+            beganMillis = clock.nowMillis();
+            effects.serve(reading.peer, reading.request);
+        }
     }
+
+    /** They are short. One at a time, each would wait for a turn of the replica, and a busy node would serve only dozens a second. */
+    private static final int CELLS_READ_AT_ONCE = 16;
 
     private final Effects effects;
     private final Clock clock;
@@ -106,10 +124,10 @@ public final class SyncServer {
     public void served(int peer, List<Message.Slice> answer) {
         var read = new Reading(peer, answer.getFirst().request());
         Line line = lines.values().stream()
-                .filter(each -> read.equals(each.reading))
+                .filter(each -> each.readings.containsKey(read))
                 .findFirst()
                 .orElseThrow();
-        line.reading = null;
+        line.answered.add(Objects.requireNonNull(line.readings.remove(read)));
         if (line.lane == Lane.CHAINS) {
             line.levelMillis = Math.max(line.levelMillis, line.spentMillis.getOrDefault(peer, 0L));
             line.spentMillis.put(peer, line.levelMillis + clock.nowMillis() - line.beganMillis);

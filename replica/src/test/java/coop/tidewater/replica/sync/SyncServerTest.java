@@ -2,6 +2,8 @@ package coop.tidewater.replica.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.history.ShardQuestion;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
@@ -9,6 +11,7 @@ import coop.tidewater.replica.wire.Message;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,11 +21,15 @@ class SyncServerTest {
 
     private final TestNode node = new TestNode(4);
     private final List<Long> heightsRead = new ArrayList<>();
-    private final Effects disk = (Effects) Proxy.newProxyInstance(
-            Effects.class.getClassLoader(),
-            new Class<?>[] {Effects.class},
-            (_, _, arguments) -> heightsRead.add(((Message.AskBlock) arguments[1]).height()));
-    private final SyncServer server = new SyncServer(disk, node.sendQueue, node);
+    private final SyncServer server = new SyncServer(
+            reading(request -> heightsRead.add(((Message.AskBlock) request).height())), node.sendQueue, node);
+
+    private static Effects reading(Predicate<Message.Request> disk) {
+        return (Effects) Proxy.newProxyInstance(
+                Effects.class.getClassLoader(),
+                new Class<?>[] {Effects.class},
+                (_, _, arguments) -> disk.test((Message.Request) arguments[1]));
+    }
 
     @Test
     void whatIsAskedAgainMeanwhileIsAnsweredOnce() {
@@ -41,6 +48,22 @@ class SyncServerTest {
         answerAll();
 
         assertThat(heightsRead).containsExactly(1L, 4L);
+    }
+
+    @Test
+    void cellsAreReadSeveralAtOnceAndEachOnlyOnce() {
+        var read = new ArrayList<Message.Request>();
+        var donor = new SyncServer(reading(read::add), node.sendQueue, node);
+        for (int period = 0; period < 20; period++) {
+            donor.receive(PEER, new Message.AskHistory(new ShardQuestion.ContentsOf(period, Hash.ZERO)));
+        }
+        donor.tick();
+        donor.tick();
+        assertThat(read).hasSize(16);
+
+        read.forEach(request -> donor.served(PEER, Message.Slice.of(request, new byte[1])));
+        donor.tick();
+        assertThat(read).hasSize(20).doesNotHaveDuplicates();
     }
 
     /** Or a crowd that makes each turn long would keep a peer from ever having one. */

@@ -155,6 +155,14 @@ final class Computer implements Platform, Clock {
         countLoss();
     }
 
+    /** Even into a data folder that was deleted. */
+    void putShardsBack(Volume.Backup shards) throws IOException {
+        if (!Files.exists(folder.data())) {
+            volume.restore(folder.data(), volume.backUp(Files.createDirectories(folder.data())));
+        }
+        volume.restore(shardsFolder(), shards);
+    }
+
     void countLoss() {
         losses++;
     }

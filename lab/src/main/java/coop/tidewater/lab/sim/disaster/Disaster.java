@@ -247,7 +247,7 @@ public final class Disaster {
             Volume.Backup shards = victim.volume().backUp(victim.shardsFolder());
             mishaps.inflict(loss, victim);
             if (!hasKeeperAWholeCopy) {
-                victim.volume().restore(victim.shardsFolder(), shards);
+                victim.putShardsBack(shards);
             }
             if (loss.isForgetting()) {
                 forgetful.add(victim);
