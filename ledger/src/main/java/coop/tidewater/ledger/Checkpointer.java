@@ -39,7 +39,7 @@ final class Checkpointer {
     void publish(Receipts receipts, BlockMaker.Link link) {
         var withBlock = new Batch();
         History.save(receipts.block(), link, withBlock);
-        advance(receipts, link, withBlock, () -> disk.submitBlock(withBlock));
+        advance(receipts, link, withBlock, () -> disk.submitInBulk(withBlock));
         BlockHeader header = receipts.block().header();
         if (header.endsEpoch()) {
             sync(); // Events of the next epoch must never be on a disk that lacks its roster.

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import java.util.stream.LongStream;
 import coop.tidewater.ledger.lines.LineStretch;
 import coop.tidewater.ledger.snapshot.Arrears.Unlined;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -78,13 +79,13 @@ final class SkippedLines {
         long accounts = state.certifiedSummary().accounts().count();
         for (long first = 0; first < accounts; first += ACCOUNTS_PER_BATCH) {
             var chains = new Run.Builder(Table.SKIPPED_CHAINS);
-            for (long account = first; account < Math.min(accounts, first + ACCOUNTS_PER_BATCH); account++) {
-                LineChain chain = state.certifiedAccount(account).orElseThrow().lines();
-                if (chain.position() > lastCheckpoint.position()) {
-                    chains.add(keyOf(ordinal, account), chain::encode);
-                }
-            }
-            var part = new Batch();
+            List<LineChain> all = LongStream.range(first, Math.min(accounts, first + ACCOUNTS_PER_BATCH)).parallel().mapToObj(state::linesWhileIdle).toList();
+for (int i = 0; i < all.size(); i++) {
+if (all.get(i).position() > lastCheckpoint.position()) {
+chains.add(keyOf(ordinal, first + i), all.get(i)::encode);
+}
+}
+var part = new Batch();
             part.add(chains.build());
             vault.disk().awaitRoom();
             vault.disk().submit(part);

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.snapshot;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -109,7 +110,7 @@ public final class Restoration {
 
         for (PieceId next; (next = unsought.poll()) != null; ) {
             PieceId wanted = next;
-            if (staging.get(wanted).filter(staged -> takeChunk(wanted, staged)).isEmpty()) {
+            if (staging.get(wanted).filter(staged -> takeStaged(wanted, staged)).isEmpty()) {
                 need(asPatchIfAny(wanted));
             }
         }
@@ -162,8 +163,8 @@ public final class Restoration {
             if (records.table().contents().equals(Optional.of(kind.table()))) {
                 Function<byte[], Optional<PageRef>> rootOf =
                         record -> Decoder.whole(record, kind.table().decoder()).rootPage();
-                var roots = new TreeMap<Long, PageRef>();
-                IntStream.range(0, records.size())
+                var roots = new ConcurrentSkipListMap<Long, PageRef>();
+HotTable.indexesOf(records)
                         .forEach(
                                 i -> rootOf.apply(records.value(i)).ifPresent(root -> roots.put(records.key(i), root)));
                 List<Run> former = onDisk.isPresent() && !roots.isEmpty() ? List.of(formerOf(records)) : List.of();
@@ -207,7 +208,7 @@ public final class Restoration {
         byte[] chunk = asked.equals(id)
                 ? bytes
                 : ChunkPatch.apply(bytes, goodPiece(id), HotTable.firstKeyOf(id.number()) + id.offset());
-        boolean isGenuine = takeChunk(id, chunk);
+        boolean isGenuine = takeChunk(id, Decoder.whole(chunk, in -> Chunk.decode(id, in)));
         if (isGenuine && place == Place.STAGING) {
             staging.put(id, chunk);
         }
@@ -220,8 +221,17 @@ public final class Restoration {
         }
     }
 
-    private boolean takeChunk(PieceId id, byte[] bytes) {
-        Chunk chunk = Decoder.whole(bytes, in -> Chunk.decode(id, in));
+    /** A whole piece was checked as it came, and the state will be as it is loaded. So it is not hashed to be installed. */
+private boolean takeStaged(PieceId id, byte[] bytes) {
+Chunk chunk = Decoder.whole(bytes, in -> Chunk.decode(id, in));
+if (place == Place.TABLES && chunk.records().size() == HotTable.PIECE_RECORDS) {
+keep(id, chunk.records());
+return true;
+}
+return takeChunk(id, chunk);
+}
+
+private boolean takeChunk(PieceId id, Chunk chunk) {
         List<Hash> own = HotTable.of(id.kind()).leavesOf(chunk.records());
         List<Hash> leaves = provedLeaves.get(id);
         if (leaves == null) {
@@ -239,12 +249,16 @@ public final class Restoration {
             provedLeaves.put(rest, List.copyOf(leaves.subList(own.size(), leaves.size())));
             unsought.add(rest);
         }
-        seekTreesOf(chunk.records());
-        if (place == Place.TABLES) {
-            write(id, chunk.records());
-        }
-        return true;
-    }
+        keep(id, chunk.records());
+return true;
+}
+
+private void keep(PieceId id, Run records) {
+seekTreesOf(records);
+if (place == Place.TABLES) {
+write(id, records);
+}
+}
 
     private void write(PieceId id, Run records) {
         var batch = new Batch();
@@ -255,7 +269,11 @@ public final class Restoration {
             deleteErasedBodies(records, batch);
         }
         disk.awaitRoom();
-        disk.submit(batch);
+if (id.kind() == PieceId.Kind.ACCOUNTS) {
+disk.submitInBulk(batch);
+} else {
+disk.submit(batch);
+}
     }
 
     /** They are marked in one write with their new roots, so an old page is never taken for the new one. */

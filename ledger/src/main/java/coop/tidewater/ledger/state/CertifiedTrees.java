@@ -1,5 +1,9 @@
 package coop.tidewater.ledger.state;
 
+import java.util.Optional;
+import coop.tidewater.protocol.state.PageRef;
+import java.util.function.LongFunction;
+import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.ledger.rules.PageSource;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.store.StoreException;
@@ -15,6 +19,8 @@ import java.util.stream.LongStream;
 
 /** The owners' trees, as of a state's newest certified block. */
 public final class CertifiedTrees {
+
+
     private final State state;
     private final TreePages pages;
 
@@ -58,12 +64,13 @@ public final class CertifiedTrees {
 
     /** Reads every page of every tree, and throws at one that is not as certified. Only the writer may call it. */
     public void forEachTreePage(Consumer<byte[]> visitor) {
-        for (Owner.Kind kind : Owner.Kind.values()) {
-            HotArray<?> owners = state.arrayOf(kind.table());
-            LongStream.range(0, owners.certifiedExtent().count())
-                    .forEach(number -> owners.certified(number)
-                            .flatMap(StateRecord::rootPage)
-                            .ifPresent(root -> pages.walk(new Owner(kind, number), root, visitor)));
-        }
-    }
+for (Owner.Kind kind : Owner.Kind.values()) {
+HotArray<?> owners = state.arrayOf(kind.table());
+LongFunction<Optional<PageRef>> rootOf = number -> Decoder.whole(owners.certifiedBytes(number).orElseThrow(), kind.table().decoder()).rootPage();
+long[] withTrees = LongStream.range(0, owners.certifiedExtent().count()).parallel().filter(number -> rootOf.apply(number).isPresent()).toArray();
+for (long number : withTrees) {
+pages.walk(new Owner(kind, number), rootOf.apply(number).orElseThrow(), visitor);
+}
+}
+}
 }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import java.util.stream.IntStream;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.Cells;
@@ -22,6 +23,7 @@ public final class RecordCells {
     private static final int TAIL_BYTES = 2 * CACHE_LINE_BYTES;
     private static final int TAIL_LINK = TAIL_BYTES - Integer.BYTES;
     private static final int NONE = -1;
+private static final int CELLS_PER_TOUCH = 1 << 13;
 
     // Where a long record's cell has the lengths of its front and its middle, its first tail, and the middle itself.
     private static final int FRONT_LENGTH = 4;
@@ -93,7 +95,10 @@ public final class RecordCells {
         cells.prefetch(numbers, count);
     }
 
-    void set(Run records) {
+    void append(Run records) {
+// The system takes longer to hand out fresh memory than this takes to fill it, so several threads ask.
+cells.reserve((long) size + records.size());
+IntStream.range(0, records.size() / CELLS_PER_TOUCH).parallel().forEach(touch -> cells.setInt(size + (long) touch * CELLS_PER_TOUCH, 0, 0));
         for (int i = 0; i < records.size(); i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }

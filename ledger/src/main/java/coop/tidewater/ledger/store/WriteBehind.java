@@ -21,7 +21,7 @@ public final class WriteBehind {
     /** When the disk is this far behind, the writer waits for it. */
     private static final long MAX_WAITING_BYTES = 256 << 20;
 
-    private static final long MIN_GATHERED_BATCH_BYTES = 128 << 10;
+    private static final long MIN_GATHERED_BATCH_BYTES = 96 << 10;
     private static final long MAX_GATHERED_BYTES = 24 << 20;
 
     private final Store store;
@@ -60,8 +60,8 @@ public final class WriteBehind {
         writeGathered();
     }
 
-    /** The same for a block. Long ones wait for those that follow, or for any other step, since they are cheaper to write together. */
-    public void submitBlock(Batch batch) {
+    /** The same for one of a stream of batches. Long ones wait for those that follow, or for any other step, since they are cheaper to write together. */
+    public void submitInBulk(Batch batch) {
         gather(batch);
         if (batch.sizeBytes() < MIN_GATHERED_BATCH_BYTES || gatheredBytes >= MAX_GATHERED_BYTES) {
             writeGathered();

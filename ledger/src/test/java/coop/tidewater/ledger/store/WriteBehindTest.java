@@ -11,14 +11,14 @@ class WriteBehindTest {
 
     @Test
     void longBlocksAreReadAtOnceAndWrittenTogetherBeforeWhateverFollows() {
-        disk.submitBlock(block(1, LONG_BYTES));
-        disk.submitBlock(block(2, LONG_BYTES));
+        disk.submitInBulk(block(1, LONG_BYTES));
+        disk.submitInBulk(block(2, LONG_BYTES));
         assertThat(store.unsyncedWrites()).isZero();
         assertThat(disk.get(Table.BLOCK_BODIES, 1).map(body -> body.length)).contains(LONG_BYTES);
 
         disk.submit(block(2, 7));
         assertThat(store.unsyncedWrites()).isOne();
-        disk.submitBlock(block(3, LONG_BYTES));
+        disk.submitInBulk(block(3, LONG_BYTES));
         disk.sync(() -> {});
         store.losePower();
 
@@ -27,10 +27,10 @@ class WriteBehindTest {
 
     @Test
     void aShortBlockWaitsForNoneAndLongOnesOnlyForSoMany() {
-        disk.submitBlock(block(1, 7));
+        disk.submitInBulk(block(1, 7));
         assertThat(store.unsyncedWrites()).isOne();
         for (int height = 2; height < 100; height++) {
-            disk.submitBlock(block(height, LONG_BYTES));
+            disk.submitInBulk(block(height, LONG_BYTES));
         }
         assertThat(store.unsyncedWrites()).isEqualTo(5);
     }
