@@ -218,14 +218,14 @@ public final class Founding implements AutoCloseable {
     private Account account(int number, FoundingTables.Pages pages, Hash secret, boolean isOfVersion1) {
         Account account = Decoder.whole(accounts.get(number), Account::decode);
         OwnerTree tree = FoundingTables.Pages.newTree();
-        List<RoleChange> changes = roles.ofMember(number);
+
         Roles inRecord = Roles.NONE;
-        for (RoleChange change : changes) {
+        for (RoleChange change : roles.ofMember(number)) {
             inRecord = change.writeInAccount(inRecord, _ -> tree);
         }
         boolean isSalted = !isOfVersion1 && !account.salt().equals(Salt.NONE);
         return account.withRoles(inRecord)
-                .withUsage(account.usage().plus(Quota.MEMORY, FoundingRoles.priceOf(changes)))
+                .withUsage(account.usage().plus(Quota.MEMORY, roles.heldBytes(number)))
                 .withTree(isOfVersion1 ? Optional.empty() : pages.seal(Owner.Kind.ACCOUNT, number, tree))
                 .withSalt(isSalted ? account.salt().stirredWith(secret, number) : Salt.NONE);
     }

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +31,14 @@ final class FoundingRoles {
     private static final int LATER_OF_SPACE = 16;
     private static final int GRANT_BYTES = 20;
 
+    // A member's cell.
+    private static final int NEWEST_GRANT = 0;
+    private static final int HIGHEST_SPACE = 4;
+    private static final int SPACE_COUNT = 8;
+    private static final int INVITATION_COUNT = 12;
+    private static final int HELD_BYTES = 16;
+    private static final int MEMBER_BYTES = 20;
+
     private static final class OfSpace {
         int first = NONE;
         int last = NONE;
@@ -42,18 +49,20 @@ final class FoundingRoles {
     record Granted(RoleChange change, long coopsBytes) {}
 
     private final Cells grants;
-    private final Cells newestOfMembers;
+    private final Cells members;
     private final List<OfSpace> spaces = new ArrayList<>();
     private int count;
 
     FoundingRoles(OffHeap memory) {
         this.grants = new Cells(GRANT_BYTES, Optional.of(memory));
-        this.newestOfMembers = new Cells(Integer.BYTES, Optional.of(memory));
+        this.members = new Cells(MEMBER_BYTES, Optional.of(memory));
     }
 
     void addAccount(long account) {
-        newestOfMembers.reserve(account + 1);
-        newestOfMembers.setInt(account, 0, NONE);
+        members.reserve(account + 1);
+        members.write(account, 0, new byte[MEMBER_BYTES], 0, MEMBER_BYTES);
+        members.setInt(account, NEWEST_GRANT, NONE);
+        members.setInt(account, HIGHEST_SPACE, NONE);
     }
 
     void addSpace() {
@@ -61,39 +70,39 @@ final class FoundingRoles {
     }
 
     Granted grant(int member, int space, Role role) {
-        List<RoleChange> all = ofMember(member);
-        Optional<Role> before = Optional.empty();
-        for (RoleChange earlier : all) {
-            before = earlier.space() == space ? earlier.after() : before;
-        }
-        long heldBytes = priceOf(all);
-        var change = new RoleChange(member, space, before, Optional.of(role), member);
-        all.add(change);
-        if (all.size() > Roles.MAX_INVITATIONS
-                && countLike(role, all) > (role.isInSpace() ? Roles.MAX_SPACES : Roles.MAX_INVITATIONS)) {
+        Optional<Role> before = space > members.getInt(member, HIGHEST_SPACE)
+                ? Optional.empty()
+                : ofMember(member).reversed().stream()
+                        .filter(earlier -> earlier.space() == space)
+                        .findFirst()
+                        .flatMap(RoleChange::after);
+        boolean isOneMore =
+                before.filter(old -> old.isInSpace() == role.isInSpace()).isEmpty();
+        if (isOneMore
+                && members.getInt(member, countOf(role))
+                        >= (role.isInSpace() ? Roles.MAX_SPACES : Roles.MAX_INVITATIONS)) {
             throw new IllegalArgumentException("an account has too many roles");
         }
+        long formerBytes = heldBytes(member);
+        before.ifPresent(old -> tally(member, old, -1));
+        tally(member, role, 1);
+        members.setInt(member, HIGHEST_SPACE, Math.max(space, members.getInt(member, HIGHEST_SPACE)));
+        var change = new RoleChange(member, space, before, Optional.of(role), member);
         append(change);
-        return new Granted(change, Prices.beyondShare(priceOf(all)) - Prices.beyondShare(heldBytes));
+        return new Granted(change, Prices.beyondShare(heldBytes(member)) - Prices.beyondShare(formerBytes));
     }
 
-    private static long countLike(Role role, List<RoleChange> changes) {
-        Predicate<Role> isAlike = other -> other.isInSpace() == role.isInSpace();
-        return changes.stream()
-                        .filter(change -> change.after().filter(isAlike).isPresent())
-                        .count()
-                - changes.stream()
-                        .filter(change -> change.before().filter(isAlike).isPresent())
-                        .count();
+    private static int countOf(Role role) {
+        return role.isInSpace() ? SPACE_COUNT : INVITATION_COUNT;
     }
 
-    static long priceOf(List<RoleChange> changes) {
-        long bytes = 0;
-        for (RoleChange change : changes) {
-            bytes += Prices.of(change.after().orElseThrow())
-                    - change.before().map(Prices::of).orElse(0L);
-        }
-        return bytes;
+    private void tally(int member, Role role, int more) {
+        members.setInt(member, countOf(role), members.getInt(member, countOf(role)) + more);
+        members.setInt(member, HELD_BYTES, Math.toIntExact(heldBytes(member) + more * Prices.of(role)));
+    }
+
+    long heldBytes(int member) {
+        return members.getInt(member, HELD_BYTES);
     }
 
     private void append(RoleChange change) {
@@ -102,9 +111,9 @@ final class FoundingRoles {
         grants.setInt(grant, MEMBER, (int) change.member());
         grants.setInt(grant, SPACE, (int) change.space());
         grants.setInt(grant, CHANGE, ROLES.indexOf(change.before()) * ROLES.size() + ROLES.indexOf(change.after()));
-        grants.setInt(grant, EARLIER_OF_MEMBER, newestOfMembers.getInt(change.member(), 0));
+        grants.setInt(grant, EARLIER_OF_MEMBER, members.getInt(change.member(), NEWEST_GRANT));
         grants.setInt(grant, LATER_OF_SPACE, NONE);
-        newestOfMembers.setInt(change.member(), 0, grant);
+        members.setInt(change.member(), NEWEST_GRANT, grant);
         OfSpace space = spaces.get((int) change.space());
         if (space.count++ == 0) {
             space.first = grant;
@@ -117,7 +126,7 @@ final class FoundingRoles {
     /** The oldest first, as is the next. */
     List<RoleChange> ofMember(long member) {
         var changes = new ArrayList<RoleChange>();
-        for (int grant = newestOfMembers.getInt(member, 0);
+        for (int grant = members.getInt(member, NEWEST_GRANT);
                 grant != NONE;
                 grant = grants.getInt(grant, EARLIER_OF_MEMBER)) {
             changes.add(read(grant));

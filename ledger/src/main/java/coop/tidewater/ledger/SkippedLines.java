@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.stream.LongStream;
 import coop.tidewater.ledger.lines.LineStretch;
 import coop.tidewater.ledger.snapshot.Arrears.Unlined;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * The gaps that snapshots have left in the statements' lines. Only the chains at a gap's end are certified, so it is filled backward: a
@@ -79,13 +79,16 @@ final class SkippedLines {
         long accounts = state.certifiedSummary().accounts().count();
         for (long first = 0; first < accounts; first += ACCOUNTS_PER_BATCH) {
             var chains = new Run.Builder(Table.SKIPPED_CHAINS);
-            List<LineChain> all = LongStream.range(first, Math.min(accounts, first + ACCOUNTS_PER_BATCH)).parallel().mapToObj(state::linesWhileIdle).toList();
-for (int i = 0; i < all.size(); i++) {
-if (all.get(i).position() > lastCheckpoint.position()) {
-chains.add(keyOf(ordinal, first + i), all.get(i)::encode);
-}
-}
-var part = new Batch();
+            List<LineChain> all = LongStream.range(first, Math.min(accounts, first + ACCOUNTS_PER_BATCH))
+                    .parallel()
+                    .mapToObj(state::linesWhileIdle)
+                    .toList();
+            for (int i = 0; i < all.size(); i++) {
+                if (all.get(i).position() > lastCheckpoint.position()) {
+                    chains.add(keyOf(ordinal, first + i), all.get(i)::encode);
+                }
+            }
+            var part = new Batch();
             part.add(chains.build());
             vault.disk().awaitRoom();
             vault.disk().submit(part);

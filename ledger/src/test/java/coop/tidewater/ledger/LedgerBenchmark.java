@@ -5,6 +5,9 @@ import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
@@ -24,6 +27,7 @@ import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +35,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -63,6 +68,9 @@ final class LedgerBenchmark {
     private static final double[] MIX = Boolean.getBoolean("steady")
             ? new double[] {0, 0.05, 0.55, 0.88, 0.96}
             : new double[] {0.3, 0.5, 0.85, 0.95, 0.985};
+
+    /** Founds every member with two devices, two guardians and a rent. */
+    private static final boolean ARE_GUARDED = Boolean.getBoolean("guarded");
 
     private static final int LIARS = Integer.getInteger("liars", 0);
     private static final int JOINS_PER_LIAR = 40;
@@ -140,7 +148,8 @@ final class LedgerBenchmark {
         try (Founding founding = Founding.inFolder(folder.resolve("founding"), 1)) {
             IntStream.range(0, SPACES).forEach(space -> founding.addSpace("space " + space, true));
             for (int member = 0; member < members; member++) {
-                founding.addAccount(Account.member(keyOf(member), member % TREASURIES, 1_000_000_000));
+                Account plain = Account.member(keyOf(member), member % TREASURIES, 1_000_000_000);
+                founding.addAccount(ARE_GUARDED ? plain.withAccess(guarded(member, members)) : plain);
                 for (long space : new long[] {member % SPACES, random.nextInt(SPACES), random.nextInt(SPACES)}) {
                     founding.grant(member, space, member == space ? Role.ADMIN : Role.MEMBER);
                 }
@@ -189,9 +198,10 @@ final class LedgerBenchmark {
                 collectorMillis() - pausedBefore);
         System.gc();
         System.out.printf(
-                "live heap: %d MB; resident %d MB; %d bytes written and %.2f us an action, all told%n",
+                "live heap: %d MB; resident %d MB, and %d without mapped files; %d bytes written and %.2f us an action, all told%n",
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
                 ofProcess("status", "VmHWM") >> 10,
+                ofProcess("status", "RssAnon") >> 10,
                 written / seconds / RATE,
                 ledgerNanos / 1e3 / seconds / RATE);
     }
@@ -360,6 +370,21 @@ final class LedgerBenchmark {
         double power = IS_UNIFORM ? 1 : 1 - skew;
         long rank = (long) Math.pow(1 + random.nextDouble() * (Math.pow(count + 1, power) - 1), 1 / power);
         return (int) (rank * 2_654_435_761L % count);
+    }
+
+    private static Access guarded(int member, int members) {
+        List<Board.Trustee> guardians = IntStream.of(1, 2)
+                .map(step -> (member + step) % members)
+                .sorted()
+                .mapToObj(other -> new Board.Trustee(other, keyOf(other)))
+                .toList();
+        return new Access(
+                List.of(keyOf(member), keyOf(~member)),
+                Board.ofGuardians(guardians, 2, Duration.ofDays(3)),
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                List.of(new Mandate.Monthly(keyOf(member), "rent", member % TREASURIES, 80_000, 680)));
     }
 
     private static PublicKey keyOf(int member) {

@@ -91,9 +91,9 @@ record HotTable(PieceId.Kind kind, Table table) {
                 .toList();
     }
 
-/** Those of a whole piece are shared out among the processors. */
-static IntStream indexesOf(Run records) {
-IntStream indexes = IntStream.range(0, records.size());
-return records.size() == PIECE_RECORDS ? indexes.parallel() : indexes;
-}
+    /** Those of a whole piece are shared out among the processors. */
+    static IntStream indexesOf(Run records) {
+        IntStream indexes = IntStream.range(0, records.size());
+        return records.size() == PIECE_RECORDS ? indexes.parallel() : indexes;
+    }
 }

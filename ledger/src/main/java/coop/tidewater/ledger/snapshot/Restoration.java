@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.snapshot;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -26,9 +25,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,7 +162,7 @@ public final class Restoration {
                 Function<byte[], Optional<PageRef>> rootOf =
                         record -> Decoder.whole(record, kind.table().decoder()).rootPage();
                 var roots = new ConcurrentSkipListMap<Long, PageRef>();
-HotTable.indexesOf(records)
+                HotTable.indexesOf(records)
                         .forEach(
                                 i -> rootOf.apply(records.value(i)).ifPresent(root -> roots.put(records.key(i), root)));
                 List<Run> former = onDisk.isPresent() && !roots.isEmpty() ? List.of(formerOf(records)) : List.of();
@@ -222,16 +220,16 @@ HotTable.indexesOf(records)
     }
 
     /** A whole piece was checked as it came, and the state will be as it is loaded. So it is not hashed to be installed. */
-private boolean takeStaged(PieceId id, byte[] bytes) {
-Chunk chunk = Decoder.whole(bytes, in -> Chunk.decode(id, in));
-if (place == Place.TABLES && chunk.records().size() == HotTable.PIECE_RECORDS) {
-keep(id, chunk.records());
-return true;
-}
-return takeChunk(id, chunk);
-}
+    private boolean takeStaged(PieceId id, byte[] bytes) {
+        Chunk chunk = Decoder.whole(bytes, in -> Chunk.decode(id, in));
+        if (place == Place.TABLES && chunk.records().size() == HotTable.PIECE_RECORDS) {
+            keep(id, chunk.records());
+            return true;
+        }
+        return takeChunk(id, chunk);
+    }
 
-private boolean takeChunk(PieceId id, Chunk chunk) {
+    private boolean takeChunk(PieceId id, Chunk chunk) {
         List<Hash> own = HotTable.of(id.kind()).leavesOf(chunk.records());
         List<Hash> leaves = provedLeaves.get(id);
         if (leaves == null) {
@@ -250,15 +248,15 @@ private boolean takeChunk(PieceId id, Chunk chunk) {
             unsought.add(rest);
         }
         keep(id, chunk.records());
-return true;
-}
+        return true;
+    }
 
-private void keep(PieceId id, Run records) {
-seekTreesOf(records);
-if (place == Place.TABLES) {
-write(id, records);
-}
-}
+    private void keep(PieceId id, Run records) {
+        seekTreesOf(records);
+        if (place == Place.TABLES) {
+            write(id, records);
+        }
+    }
 
     private void write(PieceId id, Run records) {
         var batch = new Batch();
@@ -269,11 +267,11 @@ write(id, records);
             deleteErasedBodies(records, batch);
         }
         disk.awaitRoom();
-if (id.kind() == PieceId.Kind.ACCOUNTS) {
-disk.submitInBulk(batch);
-} else {
-disk.submit(batch);
-}
+        if (id.kind() == PieceId.Kind.ACCOUNTS) {
+            disk.submitInBulk(batch);
+        } else {
+            disk.submit(batch);
+        }
     }
 
     /** They are marked in one write with their new roots, so an old page is never taken for the new one. */

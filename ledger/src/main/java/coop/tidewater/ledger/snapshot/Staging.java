@@ -1,11 +1,11 @@
 package coop.tidewater.ledger.snapshot;
 
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.wire.Decoder;
@@ -31,15 +31,24 @@ public record Staging(Store store, WriteBehind disk) {
     }
 
     void put(PieceId id, byte[] chunk) {
-        submit(Run.of(Table.STAGED_PIECES, keyOf(id), new Encoder(Hash.BYTES + chunk.length).raw(id.root().bytes()).raw(chunk).toBytes()));
+        submit(Run.of(
+                Table.STAGED_PIECES,
+                keyOf(id),
+                new Encoder(Hash.BYTES + chunk.length)
+                        .raw(id.root().bytes())
+                        .raw(chunk)
+                        .toBytes()));
     }
 
     /** What was last staged in that place, if it was of a piece with the same root. */
-Optional<byte[]> get(PieceId id) {
-return disk.get(Table.STAGED_PIECES, keyOf(id)).map(Decoder::new).filter(in -> in.remaining() > Hash.BYTES && Hash.decode(in).equals(id.root())).map(in -> in.raw(in.remaining()));
-}
+    Optional<byte[]> get(PieceId id) {
+        return disk.get(Table.STAGED_PIECES, keyOf(id))
+                .map(Decoder::new)
+                .filter(in -> in.remaining() > Hash.BYTES && Hash.decode(in).equals(id.root()))
+                .map(in -> in.raw(in.remaining()));
+    }
 
-/** Writes reach the disk in order, so no loss of power can leave the old state changed and this record missing. */
+    /** Writes reach the disk in order, so no loss of power can leave the old state changed and this record missing. */
     public void commit(Whole snapshot) {
         submit(Run.of(Table.STAGED_SNAPSHOT, 0, snapshot::encode));
     }

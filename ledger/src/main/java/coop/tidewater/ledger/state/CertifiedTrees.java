@@ -1,25 +1,24 @@
 package coop.tidewater.ledger.state;
 
-import java.util.Optional;
-import coop.tidewater.protocol.state.PageRef;
-import java.util.function.LongFunction;
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.ledger.rules.PageSource;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.state.Owner;
+import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.tree.OwnerTree;
+import coop.tidewater.protocol.wire.Decoder;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** The owners' trees, as of a state's newest certified block. */
 public final class CertifiedTrees {
-
 
     private final State state;
     private final TreePages pages;
@@ -64,13 +63,19 @@ public final class CertifiedTrees {
 
     /** Reads every page of every tree, and throws at one that is not as certified. Only the writer may call it. */
     public void forEachTreePage(Consumer<byte[]> visitor) {
-for (Owner.Kind kind : Owner.Kind.values()) {
-HotArray<?> owners = state.arrayOf(kind.table());
-LongFunction<Optional<PageRef>> rootOf = number -> Decoder.whole(owners.certifiedBytes(number).orElseThrow(), kind.table().decoder()).rootPage();
-long[] withTrees = LongStream.range(0, owners.certifiedExtent().count()).parallel().filter(number -> rootOf.apply(number).isPresent()).toArray();
-for (long number : withTrees) {
-pages.walk(new Owner(kind, number), rootOf.apply(number).orElseThrow(), visitor);
-}
-}
-}
+        for (Owner.Kind kind : Owner.Kind.values()) {
+            HotArray<?> owners = state.arrayOf(kind.table());
+            LongFunction<Optional<PageRef>> rootOf = number -> Decoder.whole(
+                            owners.certifiedBytes(number).orElseThrow(),
+                            kind.table().decoder())
+                    .rootPage();
+            long[] withTrees = LongStream.range(0, owners.certifiedExtent().count())
+                    .parallel()
+                    .filter(number -> rootOf.apply(number).isPresent())
+                    .toArray();
+            for (long number : withTrees) {
+                pages.walk(new Owner(kind, number), rootOf.apply(number).orElseThrow(), visitor);
+            }
+        }
+    }
 }

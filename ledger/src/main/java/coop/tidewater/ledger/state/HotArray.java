@@ -34,7 +34,7 @@ import java.util.stream.LongStream;
  */
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int LONG_RECORD_BYTES = 512;
-private static final int MAX_DECODED_LONG_RECORDS = 2048;
+    private static final int MAX_DECODED_LONG_RECORDS = 2048;
     private static final int MIN_CHANGES_TO_SHARE_OUT = 1024;
     private static final int MAX_EXPECTED_CHANGES = 1 << 15;
 
@@ -213,9 +213,9 @@ private static final int MAX_DECODED_LONG_RECORDS = 2048;
 
     /** For a reader, who must not change it. */
     Optional<T> certified(long number) {
-if (decodedLongRecords.size() > MAX_DECODED_LONG_RECORDS) {
-decodedLongRecords.clear();
-}
+        if (decodedLongRecords.size() > MAX_DECODED_LONG_RECORDS) {
+            decodedLongRecords.clear();
+        }
         return certifiedBytes(number)
                 .map(bytes -> bytes.length < LONG_RECORD_BYTES
                         ? Decoder.whole(bytes, decode)

@@ -1,8 +1,8 @@
 package coop.tidewater.ledger.state;
 
-import java.util.Arrays;
 import coop.tidewater.protocol.wire.Decoder;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
@@ -20,7 +20,7 @@ final class MarkIndex {
     private static final int MARKS_AT_ONCE = 256;
 
     private static final int MARKS_TO_SHARE_OUT = 1 << 17;
-private static final long TAG = -1L << Integer.SIZE;
+    private static final long TAG = -1L << Integer.SIZE;
 
     private final HotArray<?> array;
     private final ToLongFunction<Decoder> markOf;
@@ -33,16 +33,19 @@ private static final long TAG = -1L << Integer.SIZE;
     private long prefetched;
 
     /** @param array one that is just loaded */
-MarkIndex(HotArray<?> array, ToLongFunction<Decoder> markOf) {
+    MarkIndex(HotArray<?> array, ToLongFunction<Decoder> markOf) {
         this.array = array;
         this.markOf = markOf;
-makeRoomFor(array.count());
-while (indexed < array.count()) {
-long[] marks = LongStream.range(indexed, Math.min(array.count(), indexed + MARKS_TO_SHARE_OUT)).parallel().map(this::markAt).toArray();
-for (int first = 0; first < marks.length; first += MARKS_AT_ONCE) {
-add(Arrays.copyOfRange(marks, first, Math.min(marks.length, first + MARKS_AT_ONCE)));
-}
-}
+        makeRoomFor(array.count());
+        while (indexed < array.count()) {
+            long[] marks = LongStream.range(indexed, Math.min(array.count(), indexed + MARKS_TO_SHARE_OUT))
+                    .parallel()
+                    .map(this::markAt)
+                    .toArray();
+            for (int first = 0; first < marks.length; first += MARKS_AT_ONCE) {
+                add(Arrays.copyOfRange(marks, first, Math.min(marks.length, first + MARKS_AT_ONCE)));
+            }
+        }
     }
 
     /** Takes in the records that have been added. Only the writer may call it. */

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import java.util.stream.IntStream;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.Cells;
@@ -10,6 +9,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * An array of encoded records, each overwritten in place in a cell of its own. A cell begins with its record's length. Of a record
@@ -23,7 +23,7 @@ public final class RecordCells {
     private static final int TAIL_BYTES = 2 * CACHE_LINE_BYTES;
     private static final int TAIL_LINK = TAIL_BYTES - Integer.BYTES;
     private static final int NONE = -1;
-private static final int CELLS_PER_TOUCH = 1 << 13;
+    private static final int CELLS_PER_TOUCH = 1 << 13;
 
     // Where a long record's cell has the lengths of its front and its middle, its first tail, and the middle itself.
     private static final int FRONT_LENGTH = 4;
@@ -96,9 +96,11 @@ private static final int CELLS_PER_TOUCH = 1 << 13;
     }
 
     void append(Run records) {
-// The system takes longer to hand out fresh memory than this takes to fill it, so several threads ask.
-cells.reserve((long) size + records.size());
-IntStream.range(0, records.size() / CELLS_PER_TOUCH).parallel().forEach(touch -> cells.setInt(size + (long) touch * CELLS_PER_TOUCH, 0, 0));
+        // The system takes longer to hand out fresh memory than this takes to fill it, so several threads ask.
+        cells.reserve((long) size + records.size());
+        IntStream.range(0, records.size() / CELLS_PER_TOUCH)
+                .parallel()
+                .forEach(touch -> cells.setInt(size + (long) touch * CELLS_PER_TOUCH, 0, 0));
         for (int i = 0; i < records.size(); i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.store.Batch;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -81,23 +81,24 @@ class HotArrayTest {
     }
 
     @Test
-void aPassOverAllLongRecordsDoesNotKeepThemInTheHeap() {
-for (int i = 0; i < 5_000; i++) {
-array.add(new Blob(new byte[600]));
-}
-var _ = array.seal().get();
-uncertified.add(List.of());
-certifyOldest();
-Blob first = array.certified(0).orElseThrow();
-assertThat(array.certified(0)).containsSame(first);
+    void aPassOverAllLongRecordsDoesNotKeepThemInTheHeap() {
+        for (int i = 0; i < 5_000; i++) {
+            array.add(new Blob(new byte[600]));
+        }
+        var _ = array.seal().get();
+        uncertified.add(List.of());
+        certifyOldest();
+        Blob first = array.certified(0).orElseThrow();
+        assertThat(array.certified(0)).containsSame(first);
 
-LongStream.range(0, 5_000).forEach(number -> assertThat(array.certified(number)).isPresent());
+        LongStream.range(0, 5_000)
+                .forEach(number -> assertThat(array.certified(number)).isPresent());
 
-assertThat(array.certified(0).orElseThrow()).isNotSameAs(first);
-}
+        assertThat(array.certified(0).orElseThrow()).isNotSameAs(first);
+    }
 
-private void change(int records) {
-int lastSet = 0;
+    private void change(int records) {
+        int lastSet = 0;
         for (int i = 0; i < records; i++) {
             var bytes = new byte[1 + random.nextInt(random.nextBoolean() ? 130 : 400)];
             random.nextBytes(bytes);
