@@ -15,8 +15,13 @@ The accounts' cells have a limit of their own, so nothing else crowds them out.
 A mapped page that is changed is written back whole. With a record simply continued in its tails, every payment between members with guardians would have written 8 KB, since the card pushes the balance out of the cell.
 So a long record's cell now holds its middle, and its tails are written only when they differ.
 
-**Found on the way.** Each chunk of stamps, of 512 KB, took a huge page of 2 MB. That was 48 bytes an account, or 480 MB at ten million. `SpillTest` failed with 312 bytes an account, and without the limit.
+**Found on the way.** Each chunk of stamps, of 512 KB, took a huge page of 2 MB. That was 48 bytes an account, or 480 MB at ten million. `MemoryLimitTest` failed with 312 bytes an account, and without the limit.
 
 **Not met: that no liar can aim uncharged reads at the disk.** It holds while the machine has room for the whole state: at 2 million members always, and at 10 million until about a third of them have guardians.
 Beyond that, where a node used to die, any action that names such an account may read a page, a replay too. A ration would not help, since honest payments need 80,000 such reads a second themselves.
 The cure is a format in which a payment needs only the cell: the leaf would hash the access apart, under a salt that payments do not stir.
+
+**A second way to fill memory.** Readers kept a decoded copy of every long record that they had read since the last block, and installing a snapshot reads them all. There are now at most 2,048 (`HotArrayTest`, seen to fail).
+
+**Measured.** Real, one run of `LedgerBenchmark` at the peak, on a crowded machine with memory to spare. Ten million members all had two devices, two guardians and a rent (`-Dguarded=true`).
+The process held 6.6 GB of its own, and 2.4 GB of mapped files. The applier took 14 µs an action against 6, probably since each payment encodes and hashes both parties' access again. No machine of 8 GB was tried.

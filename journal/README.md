@@ -118,6 +118,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [642](642-salts-cards-and-the-conversion.md) Salts, cards, and the conversion of version 1's state
 - [643](643-a-returning-node-fetches-what-changed.md) A returning node fetches what changed
 - [710](710-a-state-that-outgrows-memory.md) A state that outgrows memory
+- [711](711-bulk-goes-straight-into-files.md) Bulk goes straight into files
+- [712](712-ten-million-at-the-peak.md) Ten million at the peak
 
 ## Disks and coming back
 

@@ -24,3 +24,7 @@ could have that cost paid for ever, until [load-17](load-17-a-liar-that-replays-
 
 **With one step a round it is worse.** A node answers no reads while it is over 64 blocks behind, and blocks now come twice as often. In the last five seconds of `thenItSkipsToWhereItServesAgain` it was 66, 29, 33, 33 and 30 behind.
 That case passes again since [721](721-a-release-rate-without-memory.md), though nothing aimed at it. The limit also says when a snapshot is sought, so it should be counted in time, and the two uses parted.
+
+**That part is mended** (`Recency`). Reads go by how long ago the network stood where the ledger stands: a node stops answering at 10 s, and begins again at 5. With one limit, a node that hovered about it changed its role each time.
+The 64 blocks still say when a snapshot is sought, and when the graph may go on from the ledger. `andItKeepsAnswering` asks the nodes whether they answer, in the same seconds.
+The returning one does from second 14 to the end, 12 to 73 blocks behind (simulated, one seed, before 721). It still does not come level: that needs blocks that are cheaper to follow than to make.

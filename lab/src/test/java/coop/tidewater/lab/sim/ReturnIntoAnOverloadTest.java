@@ -32,6 +32,14 @@ class ReturnIntoAnOverloadTest {
         assertThat(blocksBehindInTheEnd(0.8)).allMatch(blocks -> blocks <= Tuning.CURRENT_LAG_BLOCKS);
     }
 
+    @Test
+    void andItKeepsAnswering() {
+        var answering = new ArrayList<Long>();
+        returning(0.8).run(SECONDS, second -> answering.add(second.answering()));
+
+        assertThat(answering.subList(SECONDS - 5, SECONDS)).containsOnly(4L);
+    }
+
     /** They used to hold their shares back for it, which cost everybody seconds. */
     @Test
     void theOthersDoNotSlowDownForIt() {

@@ -197,7 +197,7 @@ class ShippedQuotasTest {
                 .isLessThan(OffHeap.primaryBytesBeside(3L << 30));
     }
 
-    /** {@code SpillTest} measures an account's bytes, and that all else stays within the secondary memory. */
+    /** {@code MemoryLimitTest} measures an account's bytes, and that all else stays within the secondary memory. */
     private static long residentIfAllAreAccounts(long budgetBytes) {
         return budgetBytes / Prices.ACCOUNT_BYTES * 276;
     }

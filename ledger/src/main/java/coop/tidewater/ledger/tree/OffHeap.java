@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class OffHeap implements AutoCloseable {
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final int PAGE_BYTES = 4 << 10;
+    private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+    private static final int PROT_READ_WRITE = 3;
+    private static final int MAP_PRIVATE_ANONYMOUS = IS_LINUX ? 0x22 : 0x1002;
+    private static final long MAP_FAILED = -1;
     private static final int MADV_RANDOM = 1;
     private static final int MADV_HUGEPAGE = 14;
 
@@ -52,11 +56,11 @@ public final class OffHeap implements AutoCloseable {
     /** Loaded only once a state is large. */
     private static final class Libc {
         static final Cleaner CLEANER = Cleaner.create();
-        static final MethodHandle ALLOCATE =
-                function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+        static final MethodHandle MAP = function(
+                "mmap", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
         static final MethodHandle ADVISE =
                 function("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-        static final MethodHandle FREE = function("free", FunctionDescriptor.ofVoid(ADDRESS));
+        static final MethodHandle UNMAP = function("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG));
 
         private static MethodHandle function(String name, FunctionDescriptor type) {
             Linker linker = Linker.nativeLinker();
@@ -130,17 +134,20 @@ public final class OffHeap implements AutoCloseable {
         return given;
     }
 
-    /** An arena's own allocation would zero them, and so fix them in small pages. */
+    /** An arena's own allocation would zero them, and so fix them in small pages. The C library's would keep what is freed. */
     private MemorySegment hugePages(long bytes, Arena owner) {
         if (bytes > maxResidentBytes - residentBytes) {
             return advised(mapped(spillFolder.orElseThrow(), bytes, owner), MADV_RANDOM);
         }
-        var start = (MemorySegment) call(Libc.ALLOCATE, HUGE_PAGE_BYTES, bytes);
-        if (start.address() == 0) {
+        long roomyBytes = bytes + HUGE_PAGE_BYTES;
+        var start = (MemorySegment)
+                call(Libc.MAP, MemorySegment.NULL, roomyBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+        if (start.address() == MAP_FAILED) {
             throw new OutOfMemoryError("the machine has no memory left for the ledger's state");
         }
         residentBytes += bytes;
-        return advised(start.reinterpret(bytes, owner, address -> call(Libc.FREE, address)), MADV_HUGEPAGE);
+        MemorySegment roomy = start.reinterpret(roomyBytes, owner, address -> call(Libc.UNMAP, address, roomyBytes));
+        return advised(roomy.asSlice(Math.floorMod(-start.address(), HUGE_PAGE_BYTES), bytes), MADV_HUGEPAGE);
     }
 
     /** The file is filled first, so that a full disk shows here; and a page at a time, or the system would write back larger units. */
@@ -158,7 +165,7 @@ public final class OffHeap implements AutoCloseable {
     }
 
     private static MemorySegment advised(MemorySegment pages, int advice) {
-        if (System.getProperty("os.name").equals("Linux")) {
+        if (IS_LINUX) {
             call(Libc.ADVISE, pages, pages.byteSize(), advice);
         }
         return pages;

@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SpillTest {
+class MemoryLimitTest {
     private static final int CHUNK_RECORDS = 1 << 15;
     private final SplittableRandom random = new SplittableRandom(1);
 
