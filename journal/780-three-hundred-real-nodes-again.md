@@ -34,3 +34,28 @@ The livelock was gone. Behind it lay these:
 
 **The question,** written before the run. Each of those six now has a mend, and the simulator has been fitted to the first run. Do the machines have room at the peak now, and does the network come through the faults?
 Every run so far has shown causes that the simulator had not, so only the same 300 real nodes can say. It is the same run again.
+
+The hosts kept back 0.2, 2.1, 7.5 and 29%. **The healthy peak had a p99 of 1.2 s at the first client machine. That machine had given up nothing when the run was cut, but waits had reached 56 s,** and a backlog was still draining. No record was written.
+
+| | 8,000 a second | 40,000 | With 99 killed |
+|---|---|---|---|
+| The median node's cores | 1.39 | 1.83 | 1.87 |
+| A round, ms | 110 | 136 | 556 |
+| In the mempool, p50 / p99 | 65 / 170 | 87 / 238 | 521 / 2,035 |
+| Ordering | 449 / 578 | 530 / 782 | 2,481 / 2,990 |
+| Applying | 19 / 68 | 61 / 317 | 213 / 490 |
+| Certifying | 94 / 149 | 114 / 196 | 791 / 1,243 |
+
+1. **With no seat to spare, long rounds made large events and blocks, and those made long rounds.** It held 42,000 a second, at a wait of 4.5 s.
+2. **Restarted nodes replayed at 45,000 to 75,000 actions a second, against 40,000 new ones.** They were only 88 blocks behind, so they took no snapshot, and needed over a minute. The next two faults then left fewer than 201 ledgers.
+3. **The slowed nodes did not recover.** Their links stayed full, while they applied half of the load.
+4. **The runner's one thread was full** at seven retries an action, and its own lines came up to 12 s late.
+
+A dozen nodes each ran other options, beside 43 as shipped:
+
+| | Cores | An event's making until its block is signed, p50 / p90 | Open after a restart, s |
+|---|---|---|---|
+| G1, 4 GB | 1.87 | 578 / 714 | 22 |
+| G1, 2.5 GB | 1.90 | 578 / 707 | 19 |
+| Generational Shenandoah | 2.08 | 580 / 724 | 25 |
+| ZGC | 2.10 | 584 / 718 | 37 |

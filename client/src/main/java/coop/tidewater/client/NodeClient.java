@@ -11,14 +11,12 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import io.netty.channel.EventLoop;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -36,7 +34,7 @@ public final class NodeClient implements AutoCloseable {
     private final Verifier verifier;
     private final Visit visit;
     private final EventLoop loop;
-    private final long lingerNanos;
+    private final Linger linger;
     private final int maxOpenCalls;
     private final boolean wantsAcknowledgements;
     private final Queue<Call<?>> calls = new ConcurrentLinkedQueue<>();
@@ -49,16 +47,15 @@ public final class NodeClient implements AutoCloseable {
             Endpoint endpoint,
             Verifier verifier,
             ReadingKeys keys,
-            EventLoop loop,
-            Duration linger,
+            Linger linger,
             int maxOpenCalls,
             boolean wantsAcknowledgements) {
         this.endpoint = endpoint;
         this.verifier = verifier;
         this.visit = new Visit(verifier.network(), endpoint, keys);
-        this.loop = loop;
+        this.loop = linger.loop;
         this.maxOpenCalls = maxOpenCalls;
-        this.lingerNanos = linger.toNanos();
+        this.linger = linger;
         this.wantsAcknowledgements = wantsAcknowledgements;
     }
 
@@ -149,7 +146,7 @@ public final class NodeClient implements AutoCloseable {
         calls.add(call);
         if (!sendPending.get() && !sendPending.getAndSet(true)) {
             try {
-                loop.schedule(this::send, lingerNanos, TimeUnit.NANOSECONDS);
+                linger.execute(this::send);
             } catch (RejectedExecutionException e) {
                 failUnsent();
             }

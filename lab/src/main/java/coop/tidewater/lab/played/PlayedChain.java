@@ -13,8 +13,8 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Tuning;
-import coop.tidewater.replica.certify.ShareDelivery;
 import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.ShareLot;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -70,7 +70,7 @@ final class PlayedChain {
                 .map(node -> {
                     BlsShare share = node.keys.blockKey().signShare(hash);
                     var message = new Message.Share(header.height(), certifiedHeight, share);
-                    if (ShareDelivery.collects(PlayedNodes.REAL_NODE, header.height(), roster.size())) {
+                    if (ShareLot.collects(PlayedNodes.REAL_NODE, header.height(), roster.size())) {
                         node.send(message);
                     } else {
                         node.sendWithTheNext(message);
@@ -86,7 +86,7 @@ final class PlayedChain {
         var block = new CertifiedHeader(header, certificate);
         nodes.stream()
                 .filter(node -> node.id % Tuning.PEERS_PER_COLLECTORS_NEIGHBOUR == 0)
-                .filter(node -> ShareDelivery.collects(node.id, header.height(), roster.size()))
+                .filter(node -> ShareLot.collects(node.id, header.height(), roster.size()))
                 .forEach(node -> node.send(new Message.Certified(block)));
         applier.after(journeyMillis, () -> certified.accept(ledger.certify(block)));
     }

@@ -6,9 +6,9 @@ import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.replica.Tuning;
-import coop.tidewater.replica.certify.ShareDelivery;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.wire.ShareLot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,8 +25,7 @@ class CollectorsTest {
             @Override
             public void incoming(int peer, Message message, Channel replica) {
                 if (message instanceof Message.Certified(CertifiedHeader block)) {
-                    fromCollectors.add(
-                            ShareDelivery.collects(peer, block.header().height(), NODES));
+                    fromCollectors.add(ShareLot.collects(peer, block.header().height(), NODES));
                 } else {
                     replica.pass(peer, message);
                 }

@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.COLLECTORS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.HELD_SHARE_MILLIS;
 import static coop.tidewater.replica.Tuning.PEERS_PER_COLLECTORS_NEIGHBOUR;
+import static coop.tidewater.replica.wire.ShareLot.collects;
 
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -16,7 +17,6 @@ import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -38,11 +38,6 @@ public final class ShareDelivery {
     ShareDelivery(Peers peers, Clock clock) {
         this.peers = peers;
         this.clock = clock;
-    }
-
-    /** The same lot on every node. In a small roster all seats collect. */
-    public static boolean collects(int seat, long height, int seats) {
-        return new SplittableRandom(height << 20 ^ seat).nextInt(seats) < COLLECTORS;
     }
 
     void send(BlockHeader block, int seats, BlsShare signature, long certifiedHeight) {
