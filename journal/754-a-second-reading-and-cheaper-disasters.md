@@ -25,3 +25,4 @@ A first new blow left a node without a seat behind, and caught the bug in neithe
 
 By a profile of six seeds, pairings took about 70% of a run: tickets first, then certificates. [690](690-whole-nodes-in-the-simulator.md) had found a shared cache not worth a hook, but rounds have doubled since.
 `KnownSignatures` checks each ticket once for all nodes, and knows the sum of shares that it saw being made. A start, a rescue and the clients still verify for themselves.
+Six seeds took 91 processor-seconds at `03dea6fc`, and take 54 with the new blow in two of them (one run of each, side by side, on a busy machine).
