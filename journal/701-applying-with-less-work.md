@@ -1,10 +1,27 @@
 # 701: Applying with less work
 
 On 300 real nodes applying took 0.70 of a core at the peak ([691](691-version-2-on-three-hundred-real-nodes.md)). The aims were 6 µs an action without the disk, a block in a third of the time, and 165,000 actions a second.
-**The first two are missed.** No format changed.
+**An action now takes 28% less, but the first two are missed, and the third is not shown.** No format changed.
 
 All figures are real, from `LedgerBenchmark run FOLDER 4030 12 1000`: 2 million members, the peak's mix, four cores of an EPYC, a node's JVM options.
 The benchmark now has 250 events in a block, read three blocks ahead, and numbers that come out of order. It is then about as slow as a real node: 7.1 µs on the applier against 8.5 to 9.8, 3.7 to 4.3 on its workers against 4.8, and 1.5 for fetching ahead against 2.6.
+
+## Before and after
+
+`03dea6fc` and this work, three runs each in turn on a quiet machine. They are short, 19 s with the warm-up, so the compiler was still at work on the same four cores.
+
+| | Before | After |
+|---|---|---|
+| The peak: µs an action on the applier | 7.9, 6.7, 7.4 | 6.3, 5.5, 6.8 |
+| With its workers and fetching ahead | 14.0, 12.2, 13.6 | **9.7, 8.7, 10.5** |
+| A block of 4,030, median ms | 37, 31, 34 | 32, 28, 34 |
+| The everyday mix at 8,000 a second: the same sum, µs | 23.8, 22.8, 23.2 | 15.9, 15.1, 17.5 |
+| 165,000 offered: wall µs an action, to apply and certify | 6.4, 6.2, 6.1 | 5.8, 5.1, 6.2 |
+| Thousands reached, on a thread that also makes the actions | 123, 127, 127 | 136, 152, 126 |
+| Two million wages, second month, s | 9.2, 8.2, 9.8 | 6.6, 6.6, 7.4 |
+
+165,000 a second needs 6.06 µs, so it is just at the limit. **A block is hardly quicker,** since most of the gain is off the applier's thread.
+That thread is idle or without a core for 1.8 µs an action, where an even split of the hashing would leave 0.6. The cause was not found; in a profile it takes few branches itself.
 
 ## What each change gained
 

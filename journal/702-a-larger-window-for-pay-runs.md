@@ -14,4 +14,4 @@ Simulated, one seed each: `sim --workload workloads/bulk-payroll.json --client l
 | 300 | 2.6 | **an eighth, and a fifteenth at 2 s** | **9.6** | 5.9 | 569 / 901 |
 
 The second gained little, since receipts do take a second, so it was at a tenth all along. The third ran with a draft of the new release rate, so it does not show the window's gain by itself.
-The margin is thin, and no real network has run it. A real row takes 2.4 µs on the applier's thread and 2.5 beside it ([701](701-applying-with-less-work.md)), so a node without a spare core would miss the aim.
+The margin is thin, and no real network has run it. A real row takes 2.4 µs on the applier's thread and 2.5 beside it ([701](701-applying-with-less-work.md)), and 3.3 µs of wall time in all. That is more than the third run charged, so real nodes may well miss the aim.
