@@ -23,5 +23,9 @@
 | A slow handshake has its 15 s | 6 s of silence used to throw its work away |
 | Frames wait unencrypted | 299 slow peers share one copy of an event |
 
+**On 300 real nodes,** with the same faults, the peer closed a link some 11,000 times, where it was 205,650. That run showed a bug. An event that was dropped during a suspension counted as having named
+its epoch, so 1,525 resumed links were closed as malformed. It is mended. Links of the slowed nodes still fell silent, 30,000 times, and about a third of those needed a handshake.
+A suspended link is now reset when it is closed, so that the kernel drops its queue. What that gains is not measured.
+
 **Not chosen.** A longer limit on silence would leave the replica asking a paused peer, and would hand that peer 15 s of stale events when it wakes. Resumed TLS sessions would make the storm cheaper, and not end it.
 Never closing a silent link is worse after a partition, since TCP's pause between tries doubles. So the kernel is asked whether the peer's machine still acknowledges. A proxy that acknowledges for a dead peer hides that for 30 s.

@@ -67,6 +67,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [630](630-signatures-in-batches.md) Signatures are checked in batches
 - [631](631-shares-the-log-and-a-warm-start.md) Shares, the event log, and a warm start
 - [741](741-links-that-survive-a-slow-peer.md) Links that survive a slow peer
+- [742](742-fewer-and-cheaper-checks.md) Fewer and cheaper checks
+- [743](743-keys-still-travel-whole.md) Keys still travel whole
 - [622](622-lean-events.md) Lean events
 
 ## Admission, forwarding and overload
