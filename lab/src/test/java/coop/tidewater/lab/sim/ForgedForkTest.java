@@ -10,6 +10,7 @@ import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +65,19 @@ class ForgedForkTest {
         };
     }
 
+    /** Nobody vouches for a known forker. So from the fork until the first vouch, what the victim sends is delayed. */
     private Middleman vouchCounter() {
+        var delayed = new ArrayList<Runnable>();
         return new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                delayed.add(() -> links.pass(peer, message));
+                if (good == null || vouchesForTheSlot > 0) {
+                    delayed.forEach(Runnable::run);
+                    delayed.clear();
+                }
+            }
+
             @Override
             public void incoming(int peer, Message message, Channel replica) {
                 if (good != null
