@@ -93,6 +93,16 @@ test("one tap collects every rent, of a half-paid one the rest, and what bounces
   await expect(listOf(anns, "Owed to you")).toBeHidden();
 });
 
+test("a rent that is half paid can be confirmed from a new phone", async ({ town }) => {
+  const [ann, landlord] = [await town.enrol(), await town.enrol(0n)];
+  await ann.rentsFrom(landlord, "Rent", 100n);
+  await ann.does({ kind: "transfer", recipient: landlord.account, amount: 50n, reference: "Rent" });
+  const anns = await (await ann.changesPhones()).phone();
+  await anns.press("Confirm it");
+  await agree(anns);
+  expect((await ann.state())?.mandates).not.toMatchObject([{ held: true }]);
+});
+
 test("a member closes the account in two steps, saves all of it, and is admitted again", async ({ town }) => {
   const ann = await town.enrol();
   await ann.does({ kind: "join", space: 0n });

@@ -185,7 +185,7 @@ const WireOperation = union({
   collect: [33, collection],
   collectMonth: [36, { ...collection, month: varint }],
   payRequest: [35, { recipient: varint, amount, reference: Reference, made: varint }],
-  payFrom: [60, { treasury: varint, recipient: varint, amount, reference: Reference, made: varint }],
+  payFrom: [60, { treasury: varint, recipient: varint, amount, reference: Reference, made: varint, left: varint }],
   changeClaim: [100, { account: varint, change: ClaimChange }],
   depart: [101, { account: varint, coop: Destination }],
   expel: [34, { space: varint, member: varint, bans: flag }],
@@ -368,7 +368,7 @@ const SkippedRows = where(
 const SALTED = 0x81;
 const ROW_SALT_BYTES = 8;
 
-/** `skippedRows` are the places of the rows that a batch left out because they were paid already. A row's `salt` keeps its hash from confirming a guess. */
+/** `skippedRows` are the places of the rows that a batch left out: a request that was paid already, or more than is left of a claim. A row's `salt` keeps its hash from confirming a guess. */
 export const Outcome: Codec<
   Decoded<typeof Plain> & { readonly skippedRows?: readonly bigint[]; readonly salt?: Uint8Array }
 > = {

@@ -133,8 +133,8 @@ export class Dues {
     };
     for (const [party, own] of rents) {
       for (const { name, amount, nextMonth, held } of own) {
-        // One that is held may be a thief's. It shows this month, as one that its payer has yet to agree to.
-        const earliest = held ? lastMonth : lastMonth + 1n - MAX_UNTOUCHED_MONTHS;
+        // One that is held may be a thief's. Its payer has yet to agree to its months.
+        const earliest = lastMonth + 1n - MAX_UNTOUCHED_MONTHS;
         for (let month = nextMonth > earliest ? nextMonth : earliest; month <= lastMonth; month++) {
           const day = BigInt(Date.UTC(1970, Number(month)) / DAY_MILLIS);
           add(party, slotOf(month), {

@@ -52,6 +52,7 @@ export type RentTerms = Omit<Monthly, "kind" | "key"> & { readonly hasBegun?: bo
 type Paid = { readonly amount: bigint; readonly reference?: string };
 const isOnTerms = (rent: RentTerms, { amount, reference = "" }: Paid) =>
   rent.amount === amount && isSameName(rent.name, reference);
+const isSignedByRecipient = ({ flow, number }: Line) => (flow === "paid") === (number === undefined);
 const resembles = (rent: RentTerms, { amount, reference = "" }: Paid) =>
   rent.amount === amount || isSameName(rent.name, reference);
 
@@ -78,11 +79,14 @@ export function lookalikeOf(
 ): Line | undefined {
   if (lines.length === 0) return undefined;
   const [from, start] = [earliestFor(month), startOfMonth(month)];
+  // Once a later month is paid, nothing shows whether the rent had begun before this one.
+  const hadBegun = (line: Line, rent: RentTerms) =>
+    rent.nextMonth > month + 1n && line.time < start
+      ? isSignedByRecipient(line)
+      : rent.hasBegun !== false || line.time >= startOfMonth(rent.nextMonth);
   // Whatever bears a rent's name goes to it, once it has begun. Version 1 counted only collections.
   const wasCounted = (line: Line, rent: RentTerms) =>
-    verifier.hadLeftVersion1Before(line.time)
-      ? rent.hasBegun !== false || line.time >= startOfMonth(rent.nextMonth)
-      : isOnTerms(rent, line) && line.time < start;
+    verifier.hadLeftVersion1Before(line.time) ? hadBegun(line, rent) : isOnTerms(rent, line) && line.time < start;
   const isExplained = (line: Line) =>
     rents.some(
       (rent) =>

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { collectionOf } from "../page/rents.ts";
-import { Operation } from "../src/index.ts";
+import { type Line, lookalikeOf, Operation, type Verifier } from "../src/index.ts";
 
 const JANUARY = 12n * 57n;
 const mandate = {
@@ -20,4 +20,16 @@ test("a network that has yet to move gets a collection that it knows, and only f
   assert.equal(kindAt("2027-01-31T12:00Z", true), 33);
   assert.throws(() => kindAt("2027-02-01T07:30Z", true), /would pay for Feb 2027/);
   assert.equal(kindAt("2027-02-01T07:30Z", false), 36);
+});
+
+test("a first rent that was paid in advance is still in doubt once a later month is collected", () => {
+  const verifier = { hadLeftVersion1Before: () => true } as unknown as Verifier;
+  const time = BigInt(Date.parse("2026-12-28T12:00Z"));
+  const later = { ...mandate, nextMonth: JANUARY + 2n, hasBegun: true };
+  const isInDoubt = (number: bigint | undefined) => {
+    const line = { flow: "received", counterparty: 0n, amount: 3n, reference: "Rent", time, number } as Line;
+    return lookalikeOf(rent, [later], [line], "received", verifier) !== undefined;
+  };
+  assert.equal(isInDoubt(undefined), true);
+  assert.equal(isInDoubt(7n), false, "the landlord's own collection was for an earlier month");
 });

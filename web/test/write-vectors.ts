@@ -101,7 +101,15 @@ async function actions() {
       account: 7n,
       change: { deed: "forgive", party: 9n, name: "Rent", slot: 686n, amount: 50n, dueDay: 0n },
     },
-    { kind: "payFrom", treasury: 3n, recipient: 9n, amount: 450n, reference: "Invoice 7", made: 1_800_000_000n },
+    {
+      kind: "payFrom",
+      treasury: 3n,
+      recipient: 9n,
+      amount: 450n,
+      reference: "Invoice 7",
+      made: 1_800_000_000n,
+      left: 900n,
+    },
     { kind: "payRequest", recipient: 9n, amount: 450n, reference: "Invoice 7", made: 1_800_000_000n },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));

@@ -33,7 +33,7 @@ export class Claims {
   /** The open ones, with the months that nobody has touched, in the order in which they are paid. */
   open(named, time) {
     const [mandate, months] = [this.#mandateOf(named), openMonths(time)];
-    const untouched = mandate ? this.#monthsOf(named.debtor, mandate, mandate.isHeld ? months[0] : 0, months.at(-1)) : [];
+    const untouched = mandate ? this.#monthsOf(named.debtor, mandate, months.at(-1)) : [];
     return [...this.#slots(named).values(), ...untouched].filter(isOpen).sort((one, other) => one.slot - other.slot);
   }
 
@@ -43,12 +43,20 @@ export class Claims {
 
   /** What stands against a payment under that name, and what it does to the claims. */
   payment(named, amount, time, isRentPaid) {
-    const open = this.open(named, time);
-    const months = open.filter(({ slot }) => slot >= FIRST_MONTH);
-    const hasMandate = this.#mandateOf(named) !== undefined;
-    const owed = hasMandate || months.length > 0 ? months : open;
+    const [owed, hasMandate] = [this.#payable(named, time), this.#mandateOf(named) !== undefined];
     const isPaid = owed.length === 0 && (hasMandate ? isRentPaid : [...this.#slots(named).values()].some(({ consent }) => consent !== DECLINED));
     return this.#paying(owed, amount, isPaid);
+  }
+
+  left(named, time) {
+    return this.#payable(named, time).reduce((sum, claim) => sum + leftOf(claim), 0);
+  }
+
+  #payable(named, time) {
+    const open = this.open(named, time);
+    const [months, accepted] = [open.filter(({ slot }) => slot >= FIRST_MONTH), open.filter(({ consent }) => consent === ACCEPTED)];
+    if (this.#mandateOf(named) !== undefined || months.length > 0) return months;
+    return accepted.length > 0 ? accepted : open;
   }
 
   paymentByLink(named, secret, amount) {
@@ -82,7 +90,8 @@ export class Claims {
     }
     if (deed === 'forgive') {
       const claim = this.open(asCreditor, time).find((each) => each.slot === slot);
-      return writing({ 'no such claim': !claim, 'beyond claim': amount > claim?.amount - claim?.paid, 'unfit change': amount < claim?.forgiven }, claim && { ...claim, forgiven: amount });
+      const isUnconfirmed = claim && this.#mandateOf(asCreditor)?.isHeld && !this.#slots(asCreditor).has(slot);
+      return writing({ 'no such claim': !claim, 'mandate held': isUnconfirmed, 'beyond claim': amount > claim?.amount - claim?.paid, 'unfit change': amount < claim?.forgiven }, claim && { ...claim, forgiven: amount });
     }
     const known = this.#slots(asDebtor).get(slot);
     if (deed === 'refund') {
@@ -107,11 +116,11 @@ export class Claims {
   }
 
   accrue(debtor, mandate, lastMonth) {
-    this.#monthsOf(debtor, mandate, 0, lastMonth).forEach((claim) => this.write(claim));
+    this.#monthsOf(debtor, mandate, lastMonth).forEach((claim) => this.write(claim));
   }
 
-  #monthsOf(debtor, { recipient: creditor, name, amount, nextMonth }, firstMonth, lastMonth) {
-    const first = Math.max(firstMonth, nextMonth, lastMonth - 119);
+  #monthsOf(debtor, { recipient: creditor, name, amount, nextMonth }, lastMonth) {
+    const first = Math.max(nextMonth, lastMonth - 119);
     return Array.from({ length: Math.max(0, lastMonth + 1 - first) }, (_, index) => first + index)
       .map((month) => ({ creditor, debtor, name, slot: FIRST_MONTH + month, amount, paid: 0, forgiven: 0, consent: ACCEPTED, day: Date.UTC(1970, month) / DAY_MILLIS, secret: 0 }))
       .filter((claim) => !this.#slots(claim).has(claim.slot));

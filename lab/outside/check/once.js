@@ -27,7 +27,7 @@ export function* repeats(order) {
 
     const deeds = kind === 'transfer' || kind === 'payRequest' ? rentByHand(signer, operation, block.time) : [];
     if (kind === 'payRequest' && !codeIn(operation.made)) deeds.push(`request "${folded(reference) || ` ${operation.made}`}" from ${signer} to ${recipient} for ${amount}`);
-    if (kind === 'payFrom') deeds.push(`request "${folded(reference)}" from ${operation.payer} to ${recipient} for ${amount}`);
+    if (kind === 'payFrom') deeds.push(`request "${folded(reference)}" from ${operation.payer} to ${recipient} for ${amount}${operation.left ? ` of ${operation.left}` : ''}`);
     if (kind === 'collect') deeds.push(rent(operation.payer, operation, operation.month ?? monthOf(block.time)));
     if (['enrol', 'offerWithBalance', 'appointSteward'].includes(kind)) deeds.push(`account of key ${operation.key} in co-op ${coops.get(signer) ?? signer}`);
     for (const deed of deeds) {

@@ -117,7 +117,7 @@ const operation = (r) =>
     32: () => ({ kind: 'recover', account: r.varint(), key: r.hex(), possession: r.hex(64) }),
     33: () => ({ kind: 'collect', payer: r.varint(), name: r.text(), recipient: r.varint(), amount: r.varint() }),
     35: () => ({ kind: 'payRequest', recipient: r.varint(), amount: r.varint(), reference: r.text(), made: r.varint() }),
-    60: () => ({ kind: 'payFrom', payer: r.varint(), recipient: r.varint(), amount: r.varint(), reference: r.text(), made: r.varint() }),
+    60: () => ({ kind: 'payFrom', payer: r.varint(), recipient: r.varint(), amount: r.varint(), reference: r.text(), made: r.varint(), left: r.varint() }),
     36: () => ({ kind: 'collect', payer: r.varint(), name: r.text(), recipient: r.varint(), amount: r.varint(), month: r.varint() }),
     80: () => ({ kind: 'offerAccount', key: r.hex(), possession: r.hex(64), lifeSeconds: r.varint(), account: r.optional(() => r.varint()) }),
     110: () => ({ kind: 'setCreditLimit', account: r.varint(), limit: r.varint() }),

@@ -49,6 +49,7 @@ export class Market {
       [[buyer, batchesOf('bills', [[seller.account, 2, 'No. 2'], [seller.account, 5, 'Stall']])[0]]], [[buyer, operations.vote(buyer.account, motions.cancel('Stall'))]], [answering('accept', 'No. 1')],
       conceding('forgive', 'No. 1', 2), conceding('forgive', 'Stall', RENT / 2, month + 2), conceding('refund', 'No. 2', 3), conceding('refund', 'No. 2', 5),
       isTreasury ? [buyer, friend].map((officer) => [officer, operations.payFrom(seller.account, buyer.account, 2, 'No. 2')]) : [[seller, operations.transfer(buyer.account, 2, 'No. 2')]],
+      ...(isTreasury ? [3, 2, 5] : []).map((left) => [buyer, friend].map((officer) => [officer, operations.payFrom(seller.account, buyer.account, 1, 'No. 2', left)])),
     ];
     for (let round = 0; round < ROUNDS; round++) {
       await race([0, 1, 2].flatMap(() => this.#random.pick(deeds)));

@@ -12,7 +12,7 @@ import {
 } from "../../src/index.ts";
 import { Card, download, Field, FileDrop, Form } from "../parts.tsx";
 import { networkUnit } from "../unit.ts";
-import { credits, entryWords, figure, receiptFault, refusal, when } from "../words.ts";
+import { credits, entryWords, figure, receiptFault, refusal, WHY_LEFT_OUT, when } from "../words.ts";
 
 const MAX_RECEIPT_FILE_BYTES = 64 << 20;
 
@@ -121,7 +121,7 @@ function Finding({ verifier, entry }: { verifier: Verifier; entry: AnyEntry }) {
         {!isDone && (
           <>
             <dt>Why not</dt>
-            <dd>{refusal(outcome.verdict)}</dd>
+            <dd>{"payment" in entry ? WHY_LEFT_OUT : refusal(outcome.verdict)}</dd>
           </>
         )}
         <dt>When</dt>

@@ -1,12 +1,13 @@
 /** A treasury's single payments: its officers approve one, or its bookkeeper pays it from an allowance. */
 
-import { accountName, foldName, parseAccountName, queries } from "../../src/index.ts";
-import { ConfirmedForm, type Question } from "../confirmation.tsx";
+import { accountName, foldName, parseAccountName, queries, requestStatus } from "../../src/index.ts";
+import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { amountOf, Field, type Fields } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { credits } from "../words.ts";
 import { reviewChange } from "./change.tsx";
 import { PayeeName, payeeOf } from "./payee.tsx";
+import { owedUnder } from "./payment.tsx";
 
 interface Invoice {
   readonly recipient: bigint;
@@ -16,15 +17,30 @@ interface Invoice {
   readonly made?: bigint;
 }
 
+/** What the treasury still owes under that name, if it has made an equal payment before; and else 0. */
+async function leftAfterAnEqual(
+  session: Session,
+  treasury: bigint,
+  { recipient, amount, reference }: Invoice,
+): Promise<bigint> {
+  const { client, once } = session.connection;
+  const request = { kind: "payRequest", recipient, amount, reference, made: 0n } as const;
+  if ((await requestStatus(client, treasury, request, once)).paid === undefined) return 0n;
+  const owed = await owedUnder(await session.read(treasury), recipient, { amount, reference });
+  return owed.reduce((sum, { left }) => sum + left, 0n);
+}
+
 export async function reviewInvoice(
   session: Session,
   treasury: bigint,
   { recipient, amount, reference, made }: Invoice,
 ): Promise<Question> {
   if (!foldName(reference)) throw new RangeError("Give the invoice's number or name. It is paid once under that.");
-  const [payee, { time }] = await Promise.all([
+  const [payee, { time }, left] = await Promise.all([
     payeeOf(session, recipient),
     session.connection.read(queries.card(treasury)),
+    // A bookkeeper may not be one of its readers. The ledger then refuses an equal payment.
+    leftAfterAnEqual(session, treasury, { recipient, amount, reference }).catch(() => 0n),
   ]);
   return {
     title: `Pay from ${accountName(treasury)}?`,
@@ -36,11 +52,24 @@ export async function reviewInvoice(
       <p key="reference">
         For <bdi>“{reference}”</bdi>.
       </p>,
+      left > 0n && (
+        <Warning key="equal">
+          {`An equal amount has been paid under that name, and ${credits(left)} is still left. Go on only if you mean to pay another part or month.`}
+        </Warning>
+      ),
       "If your allowance covers it, or yours is the last approval that it needs, it is paid at once and cannot be taken back.",
     ],
-    button: "Yes, pay it",
+    button: left > 0n ? "Pay once more" : "Yes, pay it",
     act: () =>
-      session.outbox.send({ kind: "payFrom", treasury, recipient, amount, reference, made: made ?? time / 1000n }),
+      session.outbox.send({
+        kind: "payFrom",
+        treasury,
+        recipient,
+        amount,
+        reference,
+        made: made ?? time / 1000n,
+        left,
+      }),
   };
 }
 

@@ -105,7 +105,7 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
 }
 
 /** What the ledger would count the payment for, in its order. */
-async function owedUnder(
+export async function owedUnder(
   { session, account, record, access }: Governed,
   creditor: bigint,
   { reference, made }: Terms,
@@ -119,7 +119,9 @@ async function owedUnder(
   const mandate = mandateCalled(access, reference);
   const isRent =
     (mandate?.kind === "monthly" && mandate.recipient === creditor) || named.some(({ kind }) => kind === "rent");
-  return named.filter(({ kind }) => (kind === "rent") === isRent);
+  if (isRent) return named.filter(({ kind }) => kind === "rent");
+  const accepted = named.filter(({ consent }) => consent === "accepted");
+  return accepted.length > 0 ? accepted : named;
 }
 
 async function planClaim(

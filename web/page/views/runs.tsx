@@ -22,7 +22,16 @@ import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { Field, type Fields } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { rowsIn, totalOf } from "../sheet.ts";
-import { amountFigure, complaint, counted, credits, figure, progressWords, setbackWords } from "../words.ts";
+import {
+  amountFigure,
+  complaint,
+  counted,
+  credits,
+  figure,
+  progressWords,
+  setbackWords,
+  WHY_LEFT_OUT,
+} from "../words.ts";
 import { reviewChange } from "./change.tsx";
 import { Who } from "./payee.tsx";
 import { SheetField } from "./sheet-field.tsx";
@@ -145,10 +154,9 @@ export function SendRun({ session }: { session: Session }) {
     await connection.keepPosition();
     if (!isNew) throw paidBefore(run);
     const skipped = (await skippedRows(member, run, connection.once).catch(stopped)).map(
-      (row) =>
-        ` Row ${figure(row + 1)} was left out, because all or a part of that request, invoice or rent was paid already. Any rest is still owed.`,
+      (row) => ` Row ${figure(row + 1)} was left out. ${WHY_LEFT_OUT} Any rest is still owed.`,
     );
-    report.value = `The ledger proves that “${run.id.name}” is paid: ${counted(run.rows.length, "row")}.${skipped.join("")}`;
+    report.value = `The ledger proves that “${run.id.name}” is paid: ${counted(run.rows.length - skipped.length, "row")}.${skipped.join("")}`;
     await session.refresh().catch(() => {});
   };
   const review = async (field: Fields, data: FormData): Promise<Question> => {

@@ -175,8 +175,18 @@ final class ClaimCommands {
             @Parameters(paramLabel = CREDITOR) String creditor,
             @Parameters(paramLabel = NAME) String name,
             @Parameters(paramLabel = AMOUNT, arity = "0..1", description = "Default: all that is left.") @Nullable
-                    String amount)
+                    String amount,
+            @Option(
+                            names = "--left",
+                            paramLabel = AMOUNT,
+                            description =
+                                    "With --for: how much is left before this part, if an equal one was paid already. It is safe to repeat.")
+                    @Nullable
+                    String left)
             throws IOException {
+        if (left != null && (party.treasury == null || amount == null)) {
+            throw new CommandException("--left is for a part that a treasury pays, so it needs an amount and --for");
+        }
         party.acting.perform(session -> {
             long sum = amount == null
                     ? leftOf(name, party.dues(session, creditor), session)
@@ -186,7 +196,10 @@ final class ClaimCommands {
                     sum,
                     PaymentRun.normalised(name),
                     new ClaimCode(party.own(), 0).asMade());
-            return party.treasury == null ? payment : new Operation.PayFrom(party.own(), payment);
+            long before = left == null ? 0 : session.unit().parse(left);
+            return party.treasury == null
+                    ? payment
+                    : new Operation.PayFrom(party.own(), payment, amount == null ? sum : before);
         });
     }
 

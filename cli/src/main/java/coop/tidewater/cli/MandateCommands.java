@@ -80,15 +80,17 @@ final class MandateCommands {
             voting.acting()
                     .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
                             + Words.harmless(name) + "\" already");
-        } else if (Statement.of(session.client(), payer, Statement.Period.of(month), present)
-                .entries()
-                .map(Statement.Entry::line)
-                .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
-                        && line.counterparty() == payee
-                        && PaymentName.same(line.reference(), name))) {
+        } else if (!voting.acting().isBesideRent()
+                && Statement.of(session.client(), payer, Statement.Period.of(month), present)
+                        .entries()
+                        .map(Statement.Entry::line)
+                        .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
+                                && line.counterparty() == payee
+                                && PaymentName.same(line.reference(), name))) {
             throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
-                    + Words.harmless(name) + "\" in " + month + " already. Add --from " + month.plusMonths(1)
-                    + ". To pay for this month once more, use 'commons pay' with another reference");
+                    + Words.harmless(name) + "\" in " + month + " already. If that was this month's, add --from "
+                    + month.plusMonths(1)
+                    + ". If it was for an earlier one, add --beside-rent");
         }
         return from.orElse(month);
     }

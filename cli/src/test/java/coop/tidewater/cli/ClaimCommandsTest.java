@@ -27,6 +27,42 @@ class ClaimCommandsTest {
         }
     }
 
+    @Test
+    void keepsTheMonthsApart(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, false)) {
+            YearMonth first = YearMonth.now(ZoneOffset.UTC).plusMonths(1);
+            network.skipTo(first.atDay(27));
+            network.succeeds("access officers bob carol --as steward");
+            for (String officer : List.of("bob", "carol")) {
+                network.succeeds("mandate monthly Shop alice 10 --for steward --as " + officer);
+            }
+            network.succeeds("mandate monthly Rent bob 100 --as alice");
+            network.succeeds("mandate monthly Rent bob 50 --as carol --from " + first.plusMonths(1));
+            network.succeeds("pay bob 50 --reference Rent --as carol");
+            for (int month = 0; month < 2; month++) {
+                for (String officer : List.of("bob", "carol")) {
+                    network.succeeds("claim pay alice Shop --for steward --as " + officer);
+                }
+                network.skipTo(first.plusMonths(month + 1).atDay(15));
+            }
+            for (int repeat = 0; repeat < 2; repeat++) {
+                assertThat(network.fails("mandate collect carol --as bob")).contains("would take it a second time");
+            }
+            assertThat(network.succeeds("balance carol")).contains("has 900 credits");
+            assertThat(network.fails("claim pay alice Shop 10 --for steward --as bob"))
+                    .contains("--left");
+            network.succeeds("claim pay alice Shop 10 --left 10 --for steward --as bob");
+
+            Files.writeString(
+                    network.folder.resolve("bills.csv"), "account,credits,reference\n1-95,301,Rent\n1-95,200,Rent\n");
+            assertThat(network.succeeds("pay @bills.csv --as alice")).contains("more than is left", "1 of 2 rows done");
+            network.succeeds("mandate cancel Rent --as alice");
+            assertThat(network.fails("mandate monthly Rent bob 110 --as alice")).contains("--from", "--beside-rent");
+            network.succeeds("mandate monthly Rent bob 110 --beside-rent --as alice");
+            assertThat(network.succeeds("claim list alice")).contains("Owed by it: 1, with 110 credits left");
+        }
+    }
+
     private static void paysAnInvoiceOnceInAll(SmallNetwork network) throws IOException {
         String bill = "claim invoice alice No.7 50 --due 2026-01-31 --as bob";
         String link = network.succeeds(bill).lines().toList().getLast();

@@ -17,11 +17,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The network of {@code commons up} inside the test's own process, and the commands to use it. */
@@ -126,11 +128,16 @@ final class SmallNetwork implements AutoCloseable {
 
     /** Starts all nodes again, with their clocks in the next month. */
     void skipToNextMonth() throws IOException {
-        LocalDate today = LocalDate.now(ZoneOffset.UTC);
-        long days = ChronoUnit.DAYS.between(today, today.plusMonths(1).withDayOfMonth(15));
+        skipTo(YearMonth.now(ZoneOffset.UTC).plusMonths(1).atDay(15));
+    }
+
+    void skipTo(LocalDate day) throws IOException {
+        long days = ChronoUnit.DAYS.between(LocalDate.now(ZoneOffset.UTC), day);
         close();
         startAll(Duration.ofDays(days));
-        while (!succeeds("balance bob --timeout 120 --accept-old").contains("days ahead")) {
+        Pattern ahead = Pattern.compile("(%d|%d) days ahead".formatted(days - 1, days));
+        while (!ahead.matcher(succeeds("balance bob --timeout 120 --accept-old"))
+                .find()) {
             Thread.onSpinWait();
         }
     }

@@ -167,8 +167,8 @@ public final class Dues {
         rents.forEach((other, own) -> own.forEach(rent -> {
             ClaimKey named = ClaimKey.of(other, rent.name(), 0);
             mandates.put(named, rent);
-            // One that is held may be a thief's. It shows this month, as one that its payer has yet to agree to.
-            Months.owed(rent.held() ? Math.max(month, rent.nextMonth()) : rent.nextMonth(), month)
+            // One that is held may be a thief's. Its payer has yet to agree to its months.
+            Months.owed(rent.nextMonth(), month)
                     .forEach(owed -> claims.put(
                             named.withSlot(ClaimKey.slotOf(owed)),
                             Claim.ofRent(rent.name(), rent.amount(), owed)

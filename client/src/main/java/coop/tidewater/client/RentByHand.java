@@ -70,7 +70,15 @@ public final class RentByHand {
         if (Version1Forms.isOfVersion1(line.position(), client.verifier())) {
             return line.amount() == rent.amount() && line.timeMillis() < startMillisOf(month);
         }
+        // Once a later month is paid, nothing shows whether the rent had begun before this one.
+        if (rent.nextMonth() > month + 1 && line.timeMillis() < startMillisOf(month)) {
+            return isSignedByRecipient(line);
+        }
         return rent.hasBegun() || line.timeMillis() >= startMillisOf(rent.nextMonth());
+    }
+
+    private static boolean isSignedByRecipient(StatementLine line) {
+        return (line.flow() == StatementLine.Flow.PAID) == (line.number() == StatementLine.NOT_SIGNED);
     }
 
     private static long startMillisOf(long month) {

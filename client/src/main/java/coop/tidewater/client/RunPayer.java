@@ -80,7 +80,7 @@ public final class RunPayer {
         isBesideRent = true;
     }
 
-    /** The rows that the ledger has left out so far, because their request or their month's rent was paid already. */
+    /** The rows that the ledger has left out so far, because their request was paid already, or their claim has less left. */
     public List<Integer> skippedRows() {
         return record().skipping().stream()
                 .flatMap(batch ->

@@ -208,7 +208,8 @@ class SharedVectorsTest {
             case "changeClaim" ->
                 new Operation.ChangeClaim(7, ClaimChange.forgive(9, "Rent", ClaimKey.slotOf(684), 50));
             case "depart" -> new Depart(9, OptionalInt.of(3));
-            case "payFrom" -> new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000));
+            case "payFrom" ->
+                new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000), 900);
             case "payRequest" -> new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "offerAccount" -> new Operation.OfferAccount(NewKey.forEnrolment(KEY), 86_400, OptionalLong.of(9));

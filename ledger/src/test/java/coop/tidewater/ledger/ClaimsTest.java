@@ -43,6 +43,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Invoices, rents and refunds stay owed until they are paid or forgiven, and are never paid beyond their amounts. */
 class ClaimsTest {
@@ -158,7 +159,9 @@ class ClaimsTest {
         perform(DEBTOR, new Operation.Recover(DEBTOR, NewKey.forRotation(fresh, DEBTOR)));
         passUntil(APRIL);
 
-        assertThat(forgive("Rent", ClaimKey.slotOf(APRIL), 30)).isEqualTo(DONE);
+        assertThat(Stream.of(1, 30).map(part -> forgive("Rent", ClaimKey.slotOf(APRIL), part)))
+                .as("or the rest would be written down as owed")
+                .containsOnly(Verdict.MANDATE_HELD);
         for (Motion motion : List.of(
                 new Motion.Cancel("Rent"),
                 new Motion.Grant(new Mandate.Monthly(fresh.publicKey(), "Gas", FRIEND, 1, JANUARY)))) {
@@ -168,6 +171,69 @@ class ClaimsTest {
         assertThat(rentsLeft()).isEqualTo(Map.of(JANUARY, 30L));
         assertThat(perform(FRIEND, new Operation.Collect(DEBTOR, "Gas", FRIEND, 1, MARCH)))
                 .isEqualTo(DONE);
+    }
+
+    @Test
+    void payingAHeldRentByHandPassesOverNoMonth() {
+        grant(30, JANUARY);
+        SigningKey fresh = Town.key("fresh");
+        perform(DEBTOR, new Operation.Recover(DEBTOR, NewKey.forRotation(fresh, DEBTOR)));
+        passUntil(MARCH);
+
+        assertThat(Stream.generate(() -> new Operation.Transfer(CREDITOR, 30, "Rent"))
+                        .limit(4)
+                        .map(rent -> town.attempt(ledger, DEBTOR, fresh, rent).orElseThrow()))
+                .containsExactly(DONE, DONE, DONE, ALREADY_PAID);
+    }
+
+    @Test
+    void aTenantWithoutRoomStillOwesAYearOnceTheMandateEnds() {
+        grant(30, JANUARY);
+        town.spendShare(ledger, DEBTOR);
+        long usedBytes = Town.read(ledger, new Query.OfCoop(Town.COOP))
+                .orElseThrow()
+                .usage()
+                .of(Quota.MEMORY);
+        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(usedBytes)));
+        passUntil(12);
+
+        vote(new Motion.Cancel("Rent"));
+
+        assertThat(rentsLeft()).hasSize(12);
+    }
+
+    @Test
+    void aTenantCannotUseUpTheLandlordsAllowanceForFailures() {
+        grant(200, JANUARY);
+        assertThat(collect(200, JANUARY)).isEqualTo(Verdict.PAYER_SHORT);
+        perform(DEBTOR, new Operation.Recover(DEBTOR, NewKey.forRotation(Town.key("fresh"), DEBTOR)));
+        assertThat(collect(200, JANUARY)).isEqualTo(Verdict.MANDATE_HELD);
+        assertThat(account(CREDITOR).usage().of(Quota.FAILURES)).isZero();
+
+        assertThat(collect(201, JANUARY)).isEqualTo(NO_MANDATE);
+        assertThat(account(CREDITOR).usage().of(Quota.FAILURES)).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail("journal 776: a monthly payment needs no consent of its recipient")
+    void aStrangerPutsNothingAmongALandlordsArrears() {
+        grant(Long.MAX_VALUE, JANUARY);
+
+        assertThat(Town.list(ledger, Sorts.TENANTS, CREDITOR, 0L)).isEmpty();
+    }
+
+    @Test
+    void anInvoiceThatIsOnlyOfferedDoesNotCatchARefund() {
+        bill(DEBTOR, "No. 7", 50);
+        byHand(50, "No. 7");
+        perform(CREDITOR, new Operation.ChangeClaim(CREDITOR, ClaimChange.refund(DEBTOR, "No. 7", 10)));
+        perform(DEBTOR, new Operation.ChangeClaim(DEBTOR, ClaimChange.bill(CREDITOR, "No. 7", 90, 0)));
+
+        assertThat(perform(CREDITOR, new Operation.Transfer(DEBTOR, 10, "No. 7")))
+                .isEqualTo(DONE);
+
+        assertThat(list(Sorts.DEBTS, CREDITOR)).isEmpty();
+        assertThat(list(Sorts.OFFERS, CREDITOR).values()).map(Claim::left).containsExactly(90L);
     }
 
     @Test
@@ -292,6 +358,31 @@ class ClaimsTest {
                 .containsExactly(APPROVED, DONE, ALREADY_PAID);
         assertThat(perform(CREDITOR, payment.invoice())).isEqualTo(NO_MANDATE);
         assertThat(list(Sorts.CLAIMS, FRIEND).values()).map(Claim::left).containsExactly(5L);
+    }
+
+    @Test
+    void aTreasuryPaysEqualPartsAndMonthsEachOnceByWhatIsLeft() {
+        perform(
+                DEBTOR,
+                new Operation.Vote(DEBTOR, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(5, 6, 7), 2))));
+        bill(DEBTOR, "Flour", 30);
+        var rent = new Mandate.Monthly(Town.keyOf(DEBTOR).publicKey(), "Shop", CREDITOR, 10, JANUARY);
+        Stream.of(5L, 6L).forEach(officer -> perform(officer, new Operation.Vote(DEBTOR, new Motion.Grant(rent))));
+
+        assertThat(approveTen("Flour", 30)).containsExactly(APPROVED, DONE, NO_SUCH_CLAIM, NO_SUCH_CLAIM);
+        assertThat(approveTen("Flour", 0)).containsOnly(ALREADY_PAID);
+        assertThat(approveTen("Flour", 20)).containsExactly(APPROVED, DONE, NO_SUCH_CLAIM, NO_SUCH_CLAIM);
+        assertThat(approveTen("Shop", 10)).containsExactly(APPROVED, DONE, NO_SUCH_CLAIM, NO_SUCH_CLAIM);
+        passUntil(FEBRUARY);
+        assertThat(approveTen("Shop", 10)).containsExactly(APPROVED, DONE, NO_SUCH_CLAIM, NO_SUCH_CLAIM);
+        assertThat(received()).isEqualTo(40);
+    }
+
+    private List<Verdict> approveTen(String name, long left) {
+        var part = new Operation.PayRequest(CREDITOR, 10, name, new ClaimCode(DEBTOR, 0).asMade());
+        return Stream.of(5L, 6L, 7L, 5L)
+                .map(officer -> perform(officer, new Operation.PayFrom(DEBTOR, part, left)))
+                .toList();
     }
 
     @Test

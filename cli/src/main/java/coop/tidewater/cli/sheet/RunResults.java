@@ -159,9 +159,9 @@ final class RunResults {
         cells.addAll(
                 switch (result) {
                     case Receipted(long position, Outcome outcome) ->
-                        List.of(Long.toString(position), Words.of(outcome));
+                        List.of(Long.toString(position), Words.ofRow(outcome));
                     case EnrolledBefore _ -> List.of("", "done before");
-                    case PaidLongAgo(Outcome outcome) -> List.of("", Words.of(outcome));
+                    case PaidLongAgo(Outcome outcome) -> List.of("", Words.ofRow(outcome));
                     case Closed(Standing standing)
                     when standing == Standing.EXPIRED -> List.of("", "NOT done, because the run has expired");
                     case Closed _ ->

@@ -44,6 +44,9 @@ import java.util.concurrent.ExecutionException;
 
 /** Says in plain words what actions do, and what has gone wrong. */
 public final class Words {
+    /** The ledger gives such a row one verdict for both. */
+    public static final String WHY_LEFT_OUT = "it was paid already, or is more than is left of that invoice or rent";
+
     private Words() {}
 
     public static String of(Transaction transaction, Receipt receipt, Unit unit) {
@@ -58,7 +61,15 @@ public final class Words {
                                 ? AccountName.of(transaction.actor().getAsLong())
                                 : "the network",
                         of(transaction, unit),
-                        transaction instanceof Action action ? of(action, outcome) : of(outcome));
+                        switch (transaction) {
+                            case Action action -> of(action, outcome);
+                            case Payment _ -> ofRow(outcome);
+                            case Ruling _ -> of(outcome);
+                        });
+    }
+
+    public static String ofRow(Outcome outcome) {
+        return outcome.verdict() == Verdict.ALREADY_PAID ? "NOT done, because " + WHY_LEFT_OUT : of(outcome);
     }
 
     public static String of(Transaction transaction, Unit unit) {

@@ -127,6 +127,9 @@ final class ClaimRules {
         return key.party() == creditor
                 ? Plan.refused(Verdict.UNFIT_CHANGE)
                 : forgive(book.find(creditor, change.name(), key), change.amount(), rest -> {
+                    if (book.isUnconfirmed(creditor, change.name(), key)) {
+                        return Plan.refused(Verdict.MANDATE_HELD);
+                    }
                     book.note(creditor, key, rest);
                     return book.hasRoom() ? new Plan(Verdict.DONE, book::save) : Plan.refused(Verdict.OVER_BUDGET);
                 });

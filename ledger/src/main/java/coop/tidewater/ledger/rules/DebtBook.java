@@ -80,10 +80,7 @@ final class DebtBook {
             return Verdict.NO_SUCH_CLAIM;
         }
         ClaimKey named = ClaimKey.of(debtor, reference, 0);
-        SortedMap<ClaimKey, Claim> all = openUnder(creditor, named, rent);
-        SortedMap<ClaimKey, Claim> months = all.tailMap(named.withSlot(ClaimKey.slotOf(0)));
-        // Or a landlord could catch the rent with an invoice of its name, and collect it as well.
-        SortedMap<ClaimKey, Claim> owed = rent.isPresent() || !months.isEmpty() ? months : all;
+        SortedMap<ClaimKey, Claim> owed = payableUnder(creditor, named, rent);
         if (owed.isEmpty()) {
             return rent.map(this::isPaidForNow).orElseGet(() -> wasPaid(creditor, named))
                     ? Verdict.ALREADY_PAID
@@ -101,6 +98,25 @@ final class DebtBook {
             }
         }
         return Verdict.BEYOND_CLAIM;
+    }
+
+    /** Whether a payment of that much would settle all that it can go to. */
+    boolean hasLeft(long creditor, String reference, long amount) {
+        long rest = amount;
+        for (Claim claim : payableUnder(creditor, ClaimKey.of(debtor, reference, 0), rentCalled(reference, creditor))
+                .values()) {
+            rest -= claim.left();
+            if (rest < 0) {
+                return false;
+            }
+        }
+        return rest == 0;
+    }
+
+    /** Whether it is a month of a held rent, which may be a thief's. Only its debtor can make that a debt. */
+    boolean isUnconfirmed(long creditor, String name, ClaimKey key) {
+        return rentCalled(name, creditor).filter(Mandate.Monthly::held).isPresent()
+                && claims.find(creditor, key).isEmpty();
     }
 
     /** An open one, written down or not. */
@@ -168,15 +184,25 @@ final class DebtBook {
         }
     }
 
+    /** A creditor must not catch a rent or a refund with an invoice of its name, and still be owed it. */
+    private SortedMap<ClaimKey, Claim> payableUnder(long creditor, ClaimKey named, Optional<Mandate.Monthly> rent) {
+        SortedMap<ClaimKey, Claim> all = openUnder(creditor, named, rent);
+        SortedMap<ClaimKey, Claim> months = all.tailMap(named.withSlot(ClaimKey.slotOf(0)));
+        if (rent.isPresent() || !months.isEmpty()) {
+            return months;
+        }
+        var accepted = new TreeMap<>(all);
+        accepted.values().removeIf(claim -> claim.consent() != Claim.Consent.ACCEPTED);
+        return accepted.isEmpty() ? all : accepted;
+    }
+
     private SortedMap<ClaimKey, Claim> openUnder(long creditor, ClaimKey named, Optional<Mandate.Monthly> rent) {
         return open.computeIfAbsent(new Place(creditor, named), _ -> {
             var all = new TreeMap<ClaimKey, Claim>();
-            // One that is held may be a thief's, so its past months are owed only once it is confirmed.
-            rent.map(found -> found.held() ? found.notBefore(Months.earliestAt(timeMillis)) : found)
-                    .ifPresent(found -> Months.owed(found.nextMonth(), Months.latestAt(timeMillis))
-                            .forEach(month -> all.put(
-                                    named.withSlot(ClaimKey.slotOf(month)),
-                                    Claim.ofRent(found.name(), found.amount(), month))));
+            rent.ifPresent(found -> Months.owed(found.nextMonth(), Months.latestAt(timeMillis))
+                    .forEach(month -> all.put(
+                            named.withSlot(ClaimKey.slotOf(month)),
+                            Claim.ofRent(found.name(), found.amount(), month))));
             claims.named(creditor, named).forEach(written -> all.put(written.getKey(), written.getValue()));
             return all;
         });

@@ -124,7 +124,18 @@ final class PaymentRules {
         }
         Operation.PayRequest dated =
                 code.isPresent() ? asRequest(asked.invoice().transfer()) : asked.invoice();
-        return once(asked.treasury(), dated, () -> payIfCarried(asked, consent.access(), code.isPresent()));
+        if (asked.left() == 0) {
+            return once(asked.treasury(), dated, () -> payIfCarried(asked, consent.access(), code.isPresent()));
+        }
+        // Paying changes what is left, and that stops a repeat.
+        if (!debts.of(asked.treasury()).hasLeft(dated.recipient(), dated.reference(), asked.left())) {
+            return Verdict.NO_SUCH_CLAIM;
+        }
+        Verdict verdict = payIfCarried(asked, consent.access(), true);
+        if (verdict == Verdict.DONE) {
+            requests.note(asked.treasury(), dated, false);
+        }
+        return verdict;
     }
 
     /** The treasury's access once the signer has drawn on an allowance, or else voted. */

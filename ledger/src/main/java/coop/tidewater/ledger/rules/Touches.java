@@ -61,7 +61,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.Publish post ->
                 rolesOf(signer).settle(post.space()) ? List.of() : List.of(moreRoles(signer));
             case Operation.PayRequest request -> ofPaying(signer, request);
-            case Operation.PayFrom(long treasury, Operation.PayRequest invoice) -> ofPaying(treasury, invoice);
+            case Operation.PayFrom(long treasury, Operation.PayRequest invoice, long _) -> ofPaying(treasury, invoice);
             case Operation.PayBatch batch ->
                 all(
                         Stream.of(ofRun(signer, batch.run().name())),

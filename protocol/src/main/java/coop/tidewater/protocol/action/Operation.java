@@ -263,11 +263,13 @@ public sealed interface Operation {
     /**
      * A treasury's bookkeeper pays an invoice from an {@linkplain Mandate.Allowance allowance}, or an officer approves it. The approval that
      * makes the quorum pays it, and those before get the verdict <em>approved</em>. It is paid once, as any request is.
+     *
+     * @param left unless it is 0, this counts only while just that much is owed under its reference, and an equal payment does not stop it
      */
-    record PayFrom(long treasury, PayRequest invoice) implements Operation {
+    record PayFrom(long treasury, PayRequest invoice, long left) implements Operation {
         static final Kind KIND = new Kind(
                 60,
-                in -> new PayFrom(in.varint(), PayRequest.decode(in)),
+                in -> new PayFrom(in.varint(), PayRequest.decode(in), in.varint()),
                 Funding.PAYMENT,
                 Retry.SETS,
                 Creates.NOTHING);
@@ -276,6 +278,10 @@ public sealed interface Operation {
             require(
                     !PaymentName.fold(invoice.reference()).isEmpty(),
                     "a treasury's payment needs a reference, by which it is paid once");
+        }
+
+        public PayFrom(long treasury, PayRequest invoice) {
+            this(treasury, invoice, 0);
         }
 
         public Motion motion() {
@@ -300,6 +306,7 @@ public sealed interface Operation {
         @Override
         public void encodeFields(Encoder out) {
             invoice.encodeFields(out.varint(treasury));
+            out.varint(left);
         }
     }
 
