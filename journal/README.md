@@ -39,6 +39,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [722](722-a-round-as-long-as-its-jitter.md) A round as long as its jitter
 - [730](730-bounded-work-for-a-node-that-is-behind.md) Bounded work for a node that is behind
 - [732](732-what-the-replicas-thread-spends.md) What the replica's thread spends
+- [733](733-pulls-in-vain.md) Pulls in vain
 
 ## Liars
 

@@ -86,6 +86,7 @@ final class MissingEvents {
             BufferedEvents buffered,
             Predicate<EventRef> needsAPermit,
             PullRation ration,
+            PullBudget budget,
             Peers peers,
             Clock clock,
             Counters counters) {
@@ -109,6 +110,7 @@ final class MissingEvents {
                 this::ask,
                 peers,
                 clock);
+        fetcher.keepTo(budget);
     }
 
     void need(EventRequest request, BufferedEvent dependent, boolean isOnItsWay) {
@@ -268,6 +270,7 @@ final class MissingEvents {
                     && parent.request.packedSlot() < pulled.ref().packedSlot()
                     && parent.dependents.size() == 1
                     && copyOf(parent) == null
+                    && tips.isWithinReach(pulled.round())
                     && !tips.isForker(pulled.ref().creator())) {
                 ask(peers.get(pulled.sender), EventRequest.before(pulled.ref()));
             }

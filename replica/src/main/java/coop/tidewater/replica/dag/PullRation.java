@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.RATIONED_PULLS_PER_SECOND;
 import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+import static coop.tidewater.replica.Tuning.VAIN_PULL_SHARE;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.replica.host.Clock;
@@ -20,6 +21,7 @@ import java.util.Map;
  */
 final class PullRation {
     private final Hashgraph graph;
+    private final PullBudget budget;
     private final Peers peers;
     private final Clock clock;
     private final int rosterSize;
@@ -33,8 +35,9 @@ final class PullRation {
     /** Since peers last certified a round. It is counted in sweeps, so a pause of this node's is not taken for their stall. */
     private long stillMillis;
 
-    PullRation(int rosterSize, Hashgraph graph, Peers peers, Clock clock) {
+    PullRation(int rosterSize, Hashgraph graph, PullBudget budget, Peers peers, Clock clock) {
         this.graph = graph;
+        this.budget = budget;
         this.peers = peers;
         this.clock = clock;
         this.rosterSize = rosterSize;
@@ -50,7 +53,7 @@ final class PullRation {
         if (!isOfLittleUse(missing.request.round())) {
             return true;
         }
-        double perSecond = (double) RATIONED_PULLS_PER_SECOND / rosterSize;
+        double perSecond = perSecond() / rosterSize;
         BitSet holders = missing.holders;
         int payer = holders.isEmpty()
                 ? missing.opener
@@ -68,9 +71,12 @@ final class PullRation {
             return false;
         }
         boolean isInAGap = graph.highestRound() < peersRound && round < peersRound - 1;
-        return peers.link().isLagging()
-                || (isInAGap
-                        && !gaps.take(
-                                1, clock.nowMillis(), RATIONED_PULLS_PER_SECOND, (double) graph.depth() * rosterSize));
+        // Its blocks need the link too.
+        double gapEvents = Math.min((double) graph.depth() * rosterSize, budget.eventsPerSecond());
+        return peers.link().isLagging() || (isInAGap && !gaps.take(1, clock.nowMillis(), perSecond(), gapEvents));
+    }
+
+    private double perSecond() {
+        return Math.min(RATIONED_PULLS_PER_SECOND, VAIN_PULL_SHARE * budget.eventsPerSecond());
     }
 }

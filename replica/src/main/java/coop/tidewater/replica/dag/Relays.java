@@ -2,7 +2,9 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.TIMELY_ROUNDS;
 
+import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.replica.host.Clock;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -20,12 +22,14 @@ import java.util.stream.Stream;
 final class Relays {
     private final Clock clock;
     private final long[] askAfterMillis;
+    private final long[] heardRounds;
 
     /** For each creator, the peers that are passed its events, and until when. */
     private final List<Map<Integer, Long>> leases;
 
     Relays(int rosterSize, Clock clock) {
         this.clock = clock;
+        heardRounds = new long[rosterSize];
         askAfterMillis = new long[rosterSize];
         Arrays.fill(askAfterMillis, clock.nowMillis() + LATE_MILLIS);
         leases = Stream.<Map<Integer, Long>>generate(LinkedHashMap::new)
@@ -34,13 +38,16 @@ final class Relays {
     }
 
     /** The creator itself has sent an event, new or not. */
-    void heardFrom(int creator) {
-        askAfterMillis[creator] = clock.nowMillis() + LATE_MILLIS;
+    void heardFrom(EventRef event) {
+        askAfterMillis[event.creator()] = clock.nowMillis() + LATE_MILLIS;
+        heardRounds[event.creator()] = event.round();
     }
 
-    /** Another peer was first with an event of this creator's. Tells whether to ask it for the next ones. */
-    boolean shouldAskFor(int creator) {
-        boolean isSilent = clock.nowMillis() >= askAfterMillis[creator];
+    /** Another peer was first with this event. Tells whether to ask it for the next ones. In long rounds every creator is silent for a while. */
+    boolean shouldAskAfter(EventRef event) {
+        int creator = event.creator();
+        boolean isSilent = clock.nowMillis() >= askAfterMillis[creator]
+                && Math.abs(event.round() - heardRounds[creator]) >= TIMELY_ROUNDS;
         if (isSilent) {
             askAfterMillis[creator] = clock.nowMillis() + LATE_MILLIS;
         }

@@ -89,6 +89,11 @@ public final class Tips {
         return clock.nowMillis() - highestRoundMillis;
     }
 
+    /** Whether the graph is about to reach that round, or has. A node that is further behind asks for no events that it cannot name. */
+    boolean isWithinReach(long round) {
+        return round <= graph.highestRound() + FRESH_ROUNDS;
+    }
+
     /** Older tips are not chosen, so that every receiver still holds what it needs to complete a compact event. */
     public int oldestParentRounds() {
         return Math.max(FRESH_ROUNDS, graph.depth() / 2);

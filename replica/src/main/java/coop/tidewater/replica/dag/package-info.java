@@ -8,6 +8,7 @@
  *   BufferedEvents             those that wait for parents, in a SlotTable and a Rota
  *   MissingEvents              what they wait for, and who holds it
  *   PullRation                 how little of that is pulled while it would not help
+ *   PullBudget                 how much may be asked for in vain
  *   ForkPermits                which forks are taken, and on whose word
  *   Pushes                     whether an event came from its creator, in order
  * Tips                         each creator's newest event, and whether to build on it

@@ -51,6 +51,22 @@ public final class Fetcher<K> {
         }
     }
 
+    /** What may be asked for in all, beside each peer's window. */
+    public interface Budget {
+        Budget UNLIMITED = new Budget() {};
+
+        default boolean mayAsk(int peer) {
+            return true;
+        }
+
+        default void asked(int peer) {}
+
+        /** Whether a peer may be asked that is not known to hold the item. */
+        default boolean takeALongShot() {
+            return true;
+        }
+    }
+
     /** How a peer has done as a source of this kind of item. */
     private final class Source {
         final Peer peer;
@@ -108,6 +124,7 @@ public final class Fetcher<K> {
     private final NavigableSet<Request> schedule =
             new TreeSet<>(Comparator.comparingLong((Request request) -> request.dueMillis)
                     .thenComparingLong(request -> request.number));
+    private Budget budget = Budget.UNLIMITED;
     private long requestsMade;
 
     /**
@@ -135,6 +152,10 @@ public final class Fetcher<K> {
         this.reputation = peers.reputation();
         this.random = peers.random();
         this.clock = clock;
+    }
+
+    public void keepTo(Budget limit) {
+        budget = limit;
     }
 
     /** Begins to ask after this delay, unless the item is wanted already. */
@@ -314,6 +335,7 @@ public final class Fetcher<K> {
         request.asked = source;
         request.askedMillis = clock.nowMillis();
         source.awaited++;
+        budget.asked(peer.id);
         send(peer, request.item);
         tried(request, peer);
         return 2 * source.answerMillis() + policy.patienceMillis;
@@ -329,7 +351,7 @@ public final class Fetcher<K> {
     /** A long shot. It takes no room and is held against nobody, since the item may not exist. */
     private void askAnyone(K item, Predicate<Peer> isFit) {
         Peer anyone = peers.choose(among.get(), isFit, _ -> random.nextDouble());
-        if (anyone != null) {
+        if (anyone != null && budget.takeALongShot()) {
             send(anyone, item);
         }
     }
@@ -345,7 +367,7 @@ public final class Fetcher<K> {
 
     private boolean hasRoom(Peer peer) {
         Source source = sourceOf(peer);
-        return source.awaited < source.window;
+        return source.awaited < source.window && budget.mayAsk(peer.id);
     }
 
     private double cost(Peer peer) {
