@@ -113,13 +113,14 @@ class UpgradeTest {
                 """);
         String link = patch(
                 "node/src/main/java/coop/tidewater/node/net/Link.java",
-                "Unpooled.wrappedBuffer(frame)",
-                "Unpooled.wrappedBuffer(inverted(frame, Integer.BYTES))",
+                "outgoing.add(frame);",
+                "outgoing.add(inverted(frame, Integer.BYTES));",
                 "private void receive(byte[] frame) {",
                 """
                 private byte[] inverted(byte[] frame, int from) {
                     byte[] copy = frame.clone();
-                    for (int i = from; version >= 3 && i < copy.length; i++) {
+                    boolean isMessage = copy.length > from + 1;
+                    for (int i = from; version >= 3 && isMessage && i < copy.length; i++) {
                         copy[i] ^= -1;
                     }
                     return copy;
