@@ -103,6 +103,24 @@ test("a rent that is half paid can be confirmed from a new phone", async ({ town
   expect((await ann.state())?.mandates).not.toMatchObject([{ held: true }]);
 });
 
+test("officers pay an invoice in two equal parts, and are asked before the second", async ({ town }) => {
+  const [ann, ben, bakery, mill] = [await town.enrol(), await town.enrol(), await town.enrol(), await town.enrol(0n)];
+  await bakery.names([ann, ben], 0n);
+  await mill.does(changeClaim(mill.account, "bill", { party: bakery.account, name: "Flour", amount: 100n }));
+  const terms = { treasury: bakery.account, recipient: mill.account, amount: 50n, reference: "Flour", made: 0n };
+  for (const officer of [ann, ben]) await officer.act({ kind: "payFrom", ...terms, left: 0n });
+  await ben.act({ kind: "payFrom", ...terms, left: 50n });
+
+  const anns = await ann.phone();
+  await anns.open("Keys");
+  await anns.submit({ "Of which account": bakery.number }, "Show it");
+  await anns.press("Agree");
+  await expect(anns.dialog).toContainText(/An equal amount has been paid.*50 credits is still left/);
+  await agree(anns);
+  await town.network.settle();
+  expect((await mill.state())?.balance).toBe(100n);
+});
+
 test("a member closes the account in two steps, saves all of it, and is admitted again", async ({ town }) => {
   const ann = await town.enrol();
   await ann.does({ kind: "join", space: 0n });
