@@ -84,16 +84,11 @@ record HotTable(PieceId.Kind kind, Table table) {
     /** A page's or a volume's root is its own leaf. A record of any other length gets a leaf that no true page has. */
     List<Hash> leavesOf(Run records) {
         Optional<StateTable<?>> contents = table.contents();
-        return indexesOf(records)
+        return IntStream.range(0, records.size())
                 .mapToObj(i -> contents.isPresent()
                         ? contents.get().leafHash(records.values(), records.start(i), records.length(i))
                         : records.length(i) == Hash.BYTES ? Hash.fromBytes(records.value(i)) : Hash.ZERO)
                 .toList();
     }
 
-    /** Those of a whole piece are shared out among the processors. */
-    static IntStream indexesOf(Run records) {
-        IntStream indexes = IntStream.range(0, records.size());
-        return records.size() == PIECE_RECORDS ? indexes.parallel() : indexes;
     }
-}

@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.snapshot;
 
+import java.util.stream.IntStream;
+import coop.tidewater.protocol.state.Account;
+import java.util.TreeMap;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -161,8 +164,8 @@ public final class Restoration {
             if (records.table().contents().equals(Optional.of(kind.table()))) {
                 Function<byte[], Optional<PageRef>> rootOf =
                         record -> Decoder.whole(record, kind.table().decoder()).rootPage();
-                var roots = new ConcurrentSkipListMap<Long, PageRef>();
-                HotTable.indexesOf(records)
+                var roots = new TreeMap<Long, PageRef>();
+IntStream.range(0, records.size()).filter(i -> kind != Owner.Kind.ACCOUNT || Account.hasTree(new Decoder(records.values(), records.start(i), records.length(i))))
                         .forEach(
                                 i -> rootOf.apply(records.value(i)).ifPresent(root -> roots.put(records.key(i), root)));
                 List<Run> former = onDisk.isPresent() && !roots.isEmpty() ? List.of(formerOf(records)) : List.of();

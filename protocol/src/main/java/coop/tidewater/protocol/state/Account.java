@@ -161,7 +161,15 @@ public record Account(
         return decodeOpenedWith(in, in.varint(ALL_FLAGS)).orElse(ofFirstKey) ^ coop;
     }
 
-    public Optional<Access> extended() {
+    /** Of an encoded account. It reads no more than it must. */
+public static boolean hasTree(Decoder in) {
+in.skip(PublicKey.BYTES);
+in.varint();
+Salt.decode(in);
+return (in.varint(ALL_FLAGS) & HAS_TREE) != 0;
+}
+
+public Optional<Access> extended() {
         return extras.extended;
     }
 

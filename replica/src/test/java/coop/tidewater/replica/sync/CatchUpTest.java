@@ -1,5 +1,7 @@
 package coop.tidewater.replica.sync;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,8 +43,19 @@ class CatchUpTest {
         assertThat(snapshots).isZero();
     }
 
-    @Test
-    void orItIsToKeepEveryBlock() {
+    @ParameterizedTest
+@CsvSource({"2000000, 300, 0", "2000000, 450, 1", "10000000, 1000, 0", "10000000, 2000, 1"})
+void oneThatGainsSkipsTooIfItsStateIsLessWorkThanTheBlocks(int accounts, int missedBlocks, int expected) {
+catchUp = new CatchUp(ReplayLimit.STANDARD.withAccounts(accounts));
+networkHeight = missedBlocks;
+
+follow(3, 120);
+
+assertThat(snapshots).isEqualTo(expected);
+}
+
+@Test
+void orItIsToKeepEveryBlock() {
         catchUp = new CatchUp(ReplayLimit.ARCHIVE.withAccounts(100_000));
 
         follow(0.5, 600);

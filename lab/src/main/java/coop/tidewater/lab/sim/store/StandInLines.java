@@ -32,17 +32,20 @@ public final class StandInLines {
     }
 
     Optional<Unlined> next() {
-        if (lacking.isEmpty()) {
-            return Optional.empty();
-        }
-        long first = lacking.last();
-        while (lacking.contains(first - 1) && actionsIn(first - 1, lacking.last()) <= MAX_STRETCH_ACTIONS) {
-            first--;
-        }
-        return Optional.of(new Unlined(first, lacking.last(), lacking.size()));
-    }
+        return endingBy(Long.MAX_VALUE).map(stretch -> stretch.followedBy(this::endingBy));
+}
 
-    Optional<byte[]> chainsBefore(long firstHeight, long lastHeight) {
+private Optional<Unlined> endingBy(long height) {
+return Optional.ofNullable(lacking.floor(height)).map(last -> {
+long first = last;
+while (lacking.contains(first - 1) && actionsIn(first - 1, last) <= MAX_STRETCH_ACTIONS) {
+first--;
+}
+return new Unlined(first, last, lacking.size());
+});
+}
+
+Optional<byte[]> chainsBefore(long firstHeight, long lastHeight) {
         return lacking.subSet(firstHeight, lastHeight + 1).isEmpty()
                 ? Optional.of(chains(firstHeight, lastHeight))
                 : Optional.empty();
