@@ -31,7 +31,7 @@ Opening takes 2 s at 0.2 million, 3 to 4 at 2 million, and 11 to 24 at 10 millio
 | 2 million | 176 | 66 | 6 s | 10 s | 40 s | 30 |
 | 10 million | 691 | 206 | 23 s | 28 s | 130 s | 90 |
 
-**Both are missed.** A piece is now hashed twice instead of three times, and on all processors; what that gained was not timed alone. The download is the largest part, and about half of it is chains' heads and salts, which do not compress.
+**Both are missed.** A piece is now hashed twice instead of three times; what that gained was not timed alone. The download is the largest part, and about half of it is chains' heads and salts, which do not compress.
 Next: patch the cells in memory as pieces come, and fetch trees' pages after the first block.
 
 ## Liars at cold keys

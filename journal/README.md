@@ -123,6 +123,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [710](710-a-state-that-outgrows-memory.md) A state that outgrows memory
 - [711](711-bulk-goes-straight-into-files.md) Bulk goes straight into files
 - [712](712-ten-million-at-the-peak.md) Ten million at the peak
+- [713](713-a-snapshot-or-the-blocks.md) A snapshot, or the blocks
 
 ## Disks and coming back
 

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.function.LongFunction;
 import coop.tidewater.ledger.lines.LineStretch;
 import coop.tidewater.ledger.snapshot.Arrears.Unlined;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -122,15 +122,17 @@ final class SkippedLines {
                 .flatMap(end -> vault.history().blockAt(end.position(), gap.height))
                 .map(block -> block.header().height())
                 .orElse(0L);
-        
+
         long blocksLeft = gaps.values().stream()
                 .mapToLong(each -> Math.max(0, each.height - Math.max(each.afterHeight, releasedHeight)))
                 .sum();
         LongFunction<Optional<Unlined>> endingBy = height -> {
-List<BlockHeader> stretch = newestWithActions(floor + 1, height);
-return stretch.stream().findFirst().map(first -> new Unlined(first.height(), stretch.getLast().height(), blocksLeft));
-};
-return endingBy.apply(last).map(stretch -> stretch.followedBy(endingBy));
+            List<BlockHeader> stretch = newestWithActions(floor + 1, height);
+            return stretch.stream()
+                    .findFirst()
+                    .map(first -> new Unlined(first.height(), stretch.getLast().height(), blocksLeft));
+        };
+        return endingBy.apply(last).map(stretch -> stretch.followedBy(endingBy));
     }
 
     private Optional<BlockHeader> header(long height) {

@@ -262,7 +262,7 @@ final class LedgerBenchmark {
         ledger.sync();
         Ledger away = Ledger.open(ledger.genesis(), folder.resolve("founding"), folder.resolve("returning"));
         long cpuBefore = processCpuNanos();
-away.restore(ledger.snapshots().getFirst(), List.of());
+        away.restore(ledger.snapshots().getFirst(), List.of());
         var bytes = new EnumMap<PieceId.Kind, Long>(PieceId.Kind.class);
         long takingNanos = 0;
         long lastNanos = 0;
@@ -279,26 +279,28 @@ away.restore(ledger.snapshots().getFirst(), List.of());
         System.out.printf(
                 "fetched %s; %.1f s to check them, then %.1f s to install and load%n",
                 bytes, takingNanos / 1e9, lastNanos / 1e9);
-away.sync();
-System.out.printf("%.1f core-seconds, with the donor's%n", (processCpuNanos() - cpuBefore) / 1e9);
-replayInto(Ledger.open(ledger.genesis(), folder.resolve("founding"), folder.resolve("replaying")));
-}
+        away.sync();
+        System.out.printf("%.1f core-seconds, with the donor's%n", (processCpuNanos() - cpuBefore) / 1e9);
+        replayInto(Ledger.open(ledger.genesis(), folder.resolve("founding"), folder.resolve("replaying")));
+    }
 
-/** The other way back, for comparison. */
-private void replayInto(Ledger away) {
-long cpuBefore = processCpuNanos();
-long start = System.nanoTime();
-long bytes = 0;
-for (long height = 1; height <= ledger.applied().height(); height++) {
-for (var block : ledger.blocks(height, 1)) {
-bytes += block.body().length;
-away.replay(block);
-away.certify(block.certified());
-}
-}
-away.sync();
-System.out.printf("replaying instead: %d bytes, %.1f s, %.1f core-seconds%n", bytes, (System.nanoTime() - start) / 1e9, (processCpuNanos() - cpuBefore) / 1e9);
-}
+    /** The other way back, for comparison. */
+    private void replayInto(Ledger away) {
+        long cpuBefore = processCpuNanos();
+        long start = System.nanoTime();
+        long bytes = 0;
+        for (long height = 1; height <= ledger.applied().height(); height++) {
+            for (var block : ledger.blocks(height, 1)) {
+                bytes += block.body().length;
+                away.replay(block);
+                away.certify(block.certified());
+            }
+        }
+        away.sync();
+        System.out.printf(
+                "replaying instead: %d bytes, %.1f s, %.1f core-seconds%n",
+                bytes, (System.nanoTime() - start) / 1e9, (processCpuNanos() - cpuBefore) / 1e9);
+    }
 
     private record Timings(long[] applyNanos, long[] certifyNanos, long makingNanos) {}
 

@@ -1,9 +1,9 @@
 package coop.tidewater.ledger.snapshot;
 
-import java.util.stream.Stream;
-import java.util.function.LongFunction;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** What a ledger lacks of the blocks, lines and posts that are not released. Only the nodes keep those, so each must have its copy. */
 public record Arrears(Optional<Gap> gap, Optional<Unlined> lines, boolean lacksPosts) {
@@ -22,21 +22,29 @@ public record Arrears(Optional<Gap> gap, Optional<Unlined> lines, boolean lacksP
      * before them. It names these only once it lacks no block.
      *
      * @param blocksLeft here and before these
- * @param following the stretches that it will name next, so that they can be asked for meanwhile
- */
-public record Unlined(long firstHeight, long lastHeight, long blocksLeft, List<Unlined> following) {
-private static final int MAX_FOLLOWING = 4;
+     * @param following the stretches that it will name next, so that they can be asked for meanwhile
+     */
+    public record Unlined(long firstHeight, long lastHeight, long blocksLeft, List<Unlined> following) {
+        private static final int MAX_FOLLOWING = 4;
 
-public Unlined(long firstHeight, long lastHeight, long blocksLeft) {
-this(firstHeight, lastHeight, blocksLeft, List.of());
-}
+        public Unlined(long firstHeight, long lastHeight, long blocksLeft) {
+            this(firstHeight, lastHeight, blocksLeft, List.of());
+        }
 
-/** @param endingBy gives the newest stretch at or below a height */
-public Unlined followedBy(LongFunction<Optional<Unlined>> endingBy) {
-return new Unlined(firstHeight, lastHeight, blocksLeft,
-Stream.iterate(endingBy.apply(firstHeight - 1), Optional::isPresent, later -> endingBy.apply(later.orElseThrow().firstHeight - 1)).limit(MAX_FOLLOWING).map(Optional::orElseThrow).toList());
-}
-
+        /** @param endingBy gives the newest stretch at or below a height */
+        public Unlined followedBy(LongFunction<Optional<Unlined>> endingBy) {
+            return new Unlined(
+                    firstHeight,
+                    lastHeight,
+                    blocksLeft,
+                    Stream.iterate(
+                                    endingBy.apply(firstHeight - 1),
+                                    Optional::isPresent,
+                                    later -> endingBy.apply(later.orElseThrow().firstHeight - 1))
+                            .limit(MAX_FOLLOWING)
+                            .map(Optional::orElseThrow)
+                            .toList());
+        }
 
         /** Whether those are all of these blocks, or the last of them. */
         public boolean endsWith(long first, long last) {

@@ -90,5 +90,4 @@ record HotTable(PieceId.Kind kind, Table table) {
                         : records.length(i) == Hash.BYTES ? Hash.fromBytes(records.value(i)) : Hash.ZERO)
                 .toList();
     }
-
-    }
+}

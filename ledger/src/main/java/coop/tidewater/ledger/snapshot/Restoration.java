@@ -1,8 +1,5 @@
 package coop.tidewater.ledger.snapshot;
 
-import java.util.stream.IntStream;
-import coop.tidewater.protocol.state.Account;
-import java.util.TreeMap;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -12,6 +9,7 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
@@ -28,8 +26,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +164,9 @@ public final class Restoration {
                 Function<byte[], Optional<PageRef>> rootOf =
                         record -> Decoder.whole(record, kind.table().decoder()).rootPage();
                 var roots = new TreeMap<Long, PageRef>();
-IntStream.range(0, records.size()).filter(i -> kind != Owner.Kind.ACCOUNT || Account.hasTree(new Decoder(records.values(), records.start(i), records.length(i))))
+                IntStream.range(0, records.size())
+                        .filter(i -> kind != Owner.Kind.ACCOUNT
+                                || Account.hasTree(new Decoder(records.values(), records.start(i), records.length(i))))
                         .forEach(
                                 i -> rootOf.apply(records.value(i)).ifPresent(root -> roots.put(records.key(i), root)));
                 List<Run> former = onDisk.isPresent() && !roots.isEmpty() ? List.of(formerOf(records)) : List.of();

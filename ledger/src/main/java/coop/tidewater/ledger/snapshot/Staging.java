@@ -31,7 +31,8 @@ public record Staging(Store store, WriteBehind disk) {
     }
 
     void put(PieceId id, byte[] chunk) {
-        submit(Run.of(Table.STAGED_PIECES,
+        submit(Run.of(
+                Table.STAGED_PIECES,
                 keyOf(id),
                 new Encoder(Hash.BYTES + chunk.length)
                         .raw(id.root().bytes())

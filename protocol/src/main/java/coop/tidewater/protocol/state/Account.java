@@ -162,14 +162,14 @@ public record Account(
     }
 
     /** Of an encoded account. It reads no more than it must. */
-public static boolean hasTree(Decoder in) {
-in.skip(PublicKey.BYTES);
-in.varint();
-Salt.decode(in);
-return (in.varint(ALL_FLAGS) & HAS_TREE) != 0;
-}
+    public static boolean hasTree(Decoder in) {
+        in.skip(PublicKey.BYTES);
+        in.varint();
+        Salt.decode(in);
+        return (in.varint(ALL_FLAGS) & HAS_TREE) != 0;
+    }
 
-public Optional<Access> extended() {
+    public Optional<Access> extended() {
         return extras.extended;
     }
 

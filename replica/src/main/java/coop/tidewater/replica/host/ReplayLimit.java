@@ -12,16 +12,16 @@ import coop.tidewater.protocol.block.BlockHeader;
  */
 public record ReplayLimit(long actions, long blocks, int stuckMillis, long stateActions) {
     /** A snapshot takes as much of the processor as replaying so many actions for each account, and half as much of the link. */
-private static final double ACTIONS_PER_ACCOUNT = 0.7;
+    private static final double ACTIONS_PER_ACCOUNT = 0.7;
 
-/** A node that gains nothing is mostly short of its link. */
-private static final double ACTIONS_PER_ACCOUNT_IF_FUTILE = 0.5;
+    /** A node that gains nothing is mostly short of its link. */
+    private static final double ACTIONS_PER_ACCOUNT_IF_FUTILE = 0.5;
 
-/** Fewer take only seconds, which is not worth a gap in the history. */
-private static final long MIN_SKIPPED_ACTIONS = 1_000_000;
+    /** Fewer take only seconds, which is not worth a gap in the history. */
+    private static final long MIN_SKIPPED_ACTIONS = 1_000_000;
 
-/** For a state of unknown size. */
-public static final ReplayLimit STANDARD = new ReplayLimit(2_500_000, 8192, 10_000);
+    /** For a state of unknown size. */
+    public static final ReplayLimit STANDARD = new ReplayLimit(2_500_000, 8192, 10_000);
 
     /** An archive wants every block, and leaves a gap only if it can get them from nobody. */
     public static final ReplayLimit ARCHIVE = new ReplayLimit(Long.MAX_VALUE, Long.MAX_VALUE, 120_000);
@@ -34,7 +34,11 @@ public static final ReplayLimit STANDARD = new ReplayLimit(2_500_000, 8192, 10_0
     public ReplayLimit withAccounts(long accounts) {
         return actions == Long.MAX_VALUE
                 ? this
-                : new ReplayLimit(Math.max(MIN_SKIPPED_ACTIONS, (long) (ACTIONS_PER_ACCOUNT * (double) accounts)), blocks, stuckMillis, (long) (ACTIONS_PER_ACCOUNT_IF_FUTILE * (double) accounts));
+                : new ReplayLimit(
+                        Math.max(MIN_SKIPPED_ACTIONS, (long) (ACTIONS_PER_ACCOUNT * (double) accounts)),
+                        blocks,
+                        stuckMillis,
+                        (long) (ACTIONS_PER_ACCOUNT_IF_FUTILE * (double) accounts));
     }
 
     public boolean isExceededBetween(BlockHeader own, BlockHeader snapshot) {

@@ -1,9 +1,5 @@
 package coop.tidewater.replica.sync;
 
-import java.util.function.Predicate;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import static coop.tidewater.replica.Tuning.STRETCH_PATIENCE_MILLIS;
 
 import coop.tidewater.ledger.snapshot.Arrears.Unlined;
@@ -14,7 +10,11 @@ import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.wire.Message.AskChains;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Fetches the accounts' chains from which the ledger writes the lines of the blocks that it skipped. Each answer is checked against the
@@ -23,7 +23,7 @@ import java.util.Optional;
 public final class LineFiller {
     private record Early(int peer, byte[] chains) {}
 
-private final Downloader downloader;
+    private final Downloader downloader;
     private final Effects effects;
     private final Clock clock;
     private final Counters counters;
@@ -31,8 +31,8 @@ private final Downloader downloader;
     private Optional<Unlined> stretch = Optional.empty();
     private Optional<AskChains> asked = Optional.empty();
     private final Map<AskChains, Early> early = new HashMap<>();
-private List<AskChains> following = List.of();
-private long askedMillis;
+    private List<AskChains> following = List.of();
+    private long askedMillis;
     private boolean isBeingChecked;
 
     /** Every peer may lack another part of a stretch, and be waiting too. If none gives it, its blocks are asked for one by one. */
@@ -47,12 +47,15 @@ private long askedMillis;
 
     public void need(Optional<Unlined> next) {
         stretch = next;
-        following = next.stream().flatMap(due -> due.following().stream()).map(later -> new AskChains(later.firstHeight(), later.lastHeight())).toList();
-asked = asked.filter(this::isDue);
-Predicate<AskChains> isNeedless = request -> !isDue(request) && !following.contains(request);
-early.keySet().removeIf(isNeedless);
-downloader.cancelIf(request -> request instanceof AskChains chains && isNeedless.test(chains));
-if (next.filter(due -> due.lastHeight() >= singlyFromHeight).isEmpty()) {
+        following = next.stream()
+                .flatMap(due -> due.following().stream())
+                .map(later -> new AskChains(later.firstHeight(), later.lastHeight()))
+                .toList();
+        asked = asked.filter(this::isDue);
+        Predicate<AskChains> isNeedless = request -> !isDue(request) && !following.contains(request);
+        early.keySet().removeIf(isNeedless);
+        downloader.cancelIf(request -> request instanceof AskChains chains && isNeedless.test(chains));
+        if (next.filter(due -> due.lastHeight() >= singlyFromHeight).isEmpty()) {
             singlyFromHeight = Long.MAX_VALUE;
         }
     }
@@ -83,26 +86,26 @@ if (next.filter(due -> due.lastHeight() >= singlyFromHeight).isEmpty()) {
             askedMillis = clock.nowMillis();
         }
         AskChains due = asked.get();
-Early answer = early.remove(due);
-if (answer == null) {
-downloader.want(due, 0);
-} else {
-receive(answer.peer, due, answer.chains);
-}
-for (AskChains later : following) {
-if (singlyFromHeight < Long.MAX_VALUE || !(early.containsKey(later) || downloader.wantIfRoom(later))) {
-return;
-}
-}
+        Early answer = early.remove(due);
+        if (answer == null) {
+            downloader.want(due, 0);
+        } else {
+            receive(answer.peer, due, answer.chains);
+        }
+        for (AskChains later : following) {
+            if (singlyFromHeight < Long.MAX_VALUE || !(early.containsKey(later) || downloader.wantIfRoom(later))) {
+                return;
+            }
+        }
     }
 
     public void receive(int peer, AskChains request, byte[] chains) {
         if (!isBeingChecked && asked.equals(Optional.of(request))) {
             isBeingChecked = true;
             effects.keepChains(peer, request, chains);
-} else if (following.contains(request)) {
-early.putIfAbsent(request, new Early(peer, chains));
-}
+        } else if (following.contains(request)) {
+            early.putIfAbsent(request, new Early(peer, chains));
+        }
     }
 
     public void checked(int peer, Delivery delivery) {

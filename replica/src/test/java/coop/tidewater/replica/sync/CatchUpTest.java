@@ -1,7 +1,5 @@
 package coop.tidewater.replica.sync;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,8 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.replica.host.ReplayLimit;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The network makes a block of 4,000 actions in each sweep, and a snapshot leaves the node two seconds behind. */
 class CatchUpTest {
@@ -44,18 +44,18 @@ class CatchUpTest {
     }
 
     @ParameterizedTest
-@CsvSource({"2000000, 300, 0", "2000000, 450, 1", "10000000, 1000, 0", "10000000, 2000, 1"})
-void oneThatGainsSkipsTooIfItsStateIsLessWorkThanTheBlocks(int accounts, int missedBlocks, int expected) {
-catchUp = new CatchUp(ReplayLimit.STANDARD.withAccounts(accounts));
-networkHeight = missedBlocks;
+    @CsvSource({"2000000, 300, 0", "2000000, 450, 1", "10000000, 1000, 0", "10000000, 2000, 1"})
+    void oneThatGainsSkipsTooIfItsStateIsLessWorkThanTheBlocks(int accounts, int missedBlocks, int expected) {
+        catchUp = new CatchUp(ReplayLimit.STANDARD.withAccounts(accounts));
+        networkHeight = missedBlocks;
 
-follow(3, 120);
+        follow(3, 120);
 
-assertThat(snapshots).isEqualTo(expected);
-}
+        assertThat(snapshots).isEqualTo(expected);
+    }
 
-@Test
-void orItIsToKeepEveryBlock() {
+    @Test
+    void orItIsToKeepEveryBlock() {
         catchUp = new CatchUp(ReplayLimit.ARCHIVE.withAccounts(100_000));
 
         follow(0.5, 600);

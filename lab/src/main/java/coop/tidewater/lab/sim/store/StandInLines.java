@@ -33,19 +33,19 @@ public final class StandInLines {
 
     Optional<Unlined> next() {
         return endingBy(Long.MAX_VALUE).map(stretch -> stretch.followedBy(this::endingBy));
-}
+    }
 
-private Optional<Unlined> endingBy(long height) {
-return Optional.ofNullable(lacking.floor(height)).map(last -> {
-long first = last;
-while (lacking.contains(first - 1) && actionsIn(first - 1, last) <= MAX_STRETCH_ACTIONS) {
-first--;
-}
-return new Unlined(first, last, lacking.size());
-});
-}
+    private Optional<Unlined> endingBy(long height) {
+        return Optional.ofNullable(lacking.floor(height)).map(last -> {
+            long first = last;
+            while (lacking.contains(first - 1) && actionsIn(first - 1, last) <= MAX_STRETCH_ACTIONS) {
+                first--;
+            }
+            return new Unlined(first, last, lacking.size());
+        });
+    }
 
-Optional<byte[]> chainsBefore(long firstHeight, long lastHeight) {
+    Optional<byte[]> chainsBefore(long firstHeight, long lastHeight) {
         return lacking.subSet(firstHeight, lastHeight + 1).isEmpty()
                 ? Optional.of(chains(firstHeight, lastHeight))
                 : Optional.empty();

@@ -122,7 +122,8 @@ final class StandInSnapshots {
         }
         lacking.remove(id);
         if (id.kind() == PieceId.Kind.MANIFEST) {
-            IntStream.range(0, differingPieces()).forEach(piece -> need(new PieceId(PieceId.Kind.ACCOUNTS, piece, id.root())));
+            IntStream.range(0, differingPieces())
+                    .forEach(piece -> need(new PieceId(PieceId.Kind.ACCOUNTS, piece, id.root())));
         } else if (target != null && lacking.isEmpty()) {
             shelve(target);
             target = null;
@@ -136,12 +137,12 @@ final class StandInSnapshots {
     }
 
     /** Only what has changed is sent. Fitted to real ledgers, of which half differs after 1.3 actions for each member. */
-private int differingPieces() {
-double missed = (double) missedActions;
-return Math.max(1, (int) Math.ceil(hotPieces * missed / (missed + 1.3 * MEMBERS_PER_PIECE * hotPieces)));
-}
+    private int differingPieces() {
+        double missed = (double) missedActions;
+        return Math.max(1, (int) Math.ceil(hotPieces * missed / (missed + 1.3 * MEMBERS_PER_PIECE * hotPieces)));
+    }
 
-boolean lacksAny() {
+    boolean lacksAny() {
         return !lacking.isEmpty();
     }
 
