@@ -258,7 +258,12 @@ public final class Forwarder {
     }
 
     private boolean hasShownUp(Batch batch) {
-        return batch.actions.stream().allMatch(action -> action.isSettled || seen.contain(action.item));
+        for (Outgoing action : batch.actions) {
+            if (!action.isSettled && !seen.contain(action.tag)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     // Each of these ends a batch, and returns true.
@@ -276,7 +281,7 @@ public final class Forwarder {
     private boolean blame(Forwardee from, Batch batch) {
         if (!peers.reputation().isSuspect(from.peer.id, Role.FORWARDEE)) {
             peers.reputation().report(from.peer.id, Offence.LOST_FORWARD);
-            from.overdueTag = batch.actions.getLast().item.tag();
+            from.overdueTag = batch.actions.getLast().tag;
         }
         counters.add(Mark.ITEMS_SENT_AGAIN, batch.actions.size());
         from.creditBytes = 0;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Outgoing {
     final IncomingAction action;
     final Item item;
+    final long tag;
 
     /** Its account had much waiting already. */
     final boolean isBulk;
@@ -40,6 +41,7 @@ final class Outgoing {
     Outgoing(IncomingAction action, boolean isBulk, long queuedMillis) {
         this.action = action;
         this.item = action.item();
+        this.tag = item.tag();
         this.isBulk = isBulk;
         this.queuedMillis = queuedMillis;
     }

@@ -49,7 +49,7 @@ final class SeenCache {
         return contain(item.tag());
     }
 
-    private boolean contain(long tag) {
+    boolean contain(long tag) {
         int row = rowOf(tag);
         for (int place = row; place < row + PLACES_PER_ROW; place++) {
             if (marks[place] == markOf(tag)) {
