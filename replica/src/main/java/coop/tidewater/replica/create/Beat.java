@@ -4,7 +4,6 @@ import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
-import static coop.tidewater.replica.Tuning.STRAGGLER_FACTOR;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.roster.Roster;
@@ -99,15 +98,15 @@ final class Beat {
         return known == null ? 0 : known.admittedCount;
     }
 
-    /** From the round's start until the last of its events came that was no straggler. Empty until a supermajority have. */
-    OptionalLong reachOf(long round) {
+    /** From the round's start until the last of its events came that took at most so many times as long as a supermajority's. Empty until those have. */
+    OptionalLong reachOf(long round, double slack) {
         Times known = byRound.get(round);
         int last = supermajority - 1;
         if (known == null || Math.min(known.count, known.admittedCount) <= last) {
             return OptionalLong.empty();
         }
         long startMillis = startOf(round).orElseThrow();
-        double timelyMillis = STRAGGLER_FACTOR * (double) (known.admittedMillis[last] - startMillis);
+        double timelyMillis = slack * (double) (known.admittedMillis[last] - startMillis);
         while (last + 1 < known.admittedCount && known.admittedMillis[last + 1] - startMillis <= timelyMillis) {
             last++;
         }

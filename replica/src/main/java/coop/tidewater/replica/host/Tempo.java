@@ -29,6 +29,13 @@ public final class Tempo {
     /** A ledger that keeps up applies a round in less than the round lasted, so longer rounds cannot feed their own cause. */
     private static final double LAG_SHARE = 0.5;
 
+    /** The {@link #slack} settles where about one election in thirty is late. */
+    private static final double SLACK_PER_LATE_ELECTION = 0.05;
+
+    private static final double SLACK_PER_TIMELY_ELECTION = -0.0015;
+    private static final double MIN_SLACK = 1.25;
+    private static final double MAX_SLACK = 1.5;
+
     private static final int WISHES_KEPT = 15;
     private static final int ROUNDS_KEPT = 9;
 
@@ -41,6 +48,7 @@ public final class Tempo {
     private double quickestMillis = 1;
     private double slowestMillis = 1;
     private double easyMillis = 1;
+    private double slack = MAX_SLACK;
 
     public void keep(Pace pace, int rosterSize) {
         quickestMillis = pace.eventMillis();
@@ -53,6 +61,15 @@ public final class Tempo {
         double perSecond = share > EASY_SHARE ? SLOWING_PER_SECOND : QUICKENING_PER_SECOND;
         double factor = Math.exp(perSecond * (share - EASY_SHARE) * forMillis / 1000);
         easyMillis = Math.clamp(easyMillis * factor, quickestMillis, slowestMillis);
+    }
+
+    public void sawElection(boolean wasLate) {
+        slack = Math.clamp(slack + (wasLate ? SLACK_PER_LATE_ELECTION : SLACK_PER_TIMELY_ELECTION), MIN_SLACK, MAX_SLACK);
+    }
+
+    /** An event that takes more than so many times as long as a supermajority's is a straggler, and no round leaves time for it. */
+    public double slack() {
+        return slack;
     }
 
     /** All of a round's events but the stragglers had come so long after it began. */

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.peers;
 
+import java.util.stream.IntStream;
+import static coop.tidewater.replica.Tuning.PUSH_BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
@@ -82,16 +84,16 @@ public final class SendQueue {
     }
 
     /**
-     * An event takes tens of milliseconds to upload. The later peers get it only as the link falls free, so that a share or a
-     * repair, which a round may be waiting for, does not queue behind their copies. The next event ends that wait.
+     * An event takes tens or hundreds of milliseconds to upload, and TCP paces each connection only by itself. So beyond a first burst,
+     * peers get it as the link falls free. Or the link's queue would overflow, and a share or a repair would wait behind all the
+     * copies. The next event ends that wait.
      */
     public void push(int[] prompt, int[] later, List<Message> messages) {
         pushTo(unpushed.length);
         pushes++;
         pushed = messages;
-        unpushed = prompt;
-        pushTo(prompt.length);
-        unpushed = later;
+        unpushed = IntStream.concat(Arrays.stream(prompt), Arrays.stream(later)).toArray();
+        pushTo((int) Math.min(prompt.length, 1 + PUSH_BURST_MILLIS / millisPerCopy()));
     }
 
     /** How many of its own events this node has sent. */

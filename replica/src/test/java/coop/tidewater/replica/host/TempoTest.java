@@ -37,6 +37,18 @@ class TempoTest {
     }
 
     @Test
+    void theSlackShrinksWhileElectionsAreTimelyAndIsBackAfterAFewLateOnes() {
+        Tempo tempo = amongNodes(300);
+        double first = tempo.slack();
+
+        IntStream.range(0, 200).forEach(_ -> tempo.sawElection(false));
+        assertThat(tempo.slack()).isStrictlyBetween(1.0, 0.9 * first);
+
+        IntStream.range(0, 6).forEach(_ -> tempo.sawElection(true));
+        assertThat(tempo.slack()).isEqualTo(first);
+    }
+
+    @Test
     void distanceSlowsItButNotTheClaimsOfAThird() {
         Tempo near = amongNodes(4);
         Tempo wide = amongNodes(4);

@@ -46,6 +46,23 @@ class SendQueueTest {
         assertThat(queue.spareBytesPerSecond()).isStrictlyBetween(idle / 2, idle);
     }
 
+    @Test
+    void aLongEventIsPushedAtTheLinksRateAndAShortOneAtOnce() {
+        int[] copies = IntStream.generate(() -> 1).limit(200).toArray();
+        queue.push(copies, new int[0], List.of(SHORT));
+        assertThat(node.sent).hasSize(200);
+        node.pass(1_000);
+        node.sent.clear();
+
+        queue.push(copies, new int[0], List.of(LONG));
+        long bytesPerMilli = queue.link().configuredBytesPerSecond() / 1000;
+        for (int millis = 0; node.sent.size() < 200; millis++) {
+            assertThat(bytesTo(1) / bytesPerMilli - millis).as("ms queued").isBetween(0L, 50L);
+            node.pass(1);
+            queue.tick();
+        }
+    }
+
     private long bytesTo(int peer) {
         return node.sent.stream()
                 .filter(sent -> sent.peer() == peer)
