@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.KEPT_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
 import static coop.tidewater.replica.Tuning.COMFORTABLE_SHARE;
 import static coop.tidewater.replica.Tuning.KEPT_SHARE;
@@ -106,7 +107,8 @@ public final class Uplink {
 
     /** There is no point in forwarding to peers that are just as busy, so it is always somewhat above the mean. */
     private double comfortableShare() {
-        return Math.clamp(fullness() * PAYLOAD_SHARE, KEPT_SHARE, PAYLOAD_SHARE);
+        double keptShare = Math.min(KEPT_SHARE, KEPT_UPLOAD_MILLIS / eventMillis());
+        return Math.clamp(fullness() * PAYLOAD_SHARE, keptShare, PAYLOAD_SHARE);
     }
 
     /** Above 1, the mean event is too full to have room for a busy node's actions. */
