@@ -37,6 +37,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [490](490-the-replica-is-not-shorter.md) The replica is not shorter than it was
 - [611](611-the-beat-of-one-step-rounds.md) The beat of one-step rounds
 - [722](722-a-round-as-long-as-its-jitter.md) A round as long as its jitter
+- [723](723-a-push-overflowed-the-uplink.md) A push overflowed the uplink
 - [730](730-bounded-work-for-a-node-that-is-behind.md) Bounded work for a node that is behind
 - [732](732-what-the-replicas-thread-spends.md) What the replica's thread spends
 - [733](733-pulls-in-vain.md) Pulls in vain
