@@ -1,5 +1,8 @@
 package coop.tidewater.replica.peers;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.lang.reflect.Proxy;
+import coop.tidewater.replica.Effects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.replica.TestNode;
@@ -48,19 +51,26 @@ class SendQueueTest {
 
     @Test
     void aLongEventIsPushedAtTheLinksRateAndAShortOneAtOnce() {
-        int[] copies = IntStream.generate(() -> 1).limit(200).toArray();
-        queue.push(copies, new int[0], List.of(SHORT));
-        assertThat(node.sent).hasSize(200);
-        node.pass(1_000);
-        node.sent.clear();
+        var copies = new AtomicLong();
+        var links = (Effects) Proxy.newProxyInstance(
+                Effects.class.getClassLoader(),
+                new Class<?>[] {Effects.class},
+                (_, _, arguments) -> copies.addAndGet(((int[]) arguments[0]).length));
+        var pushing = new SendQueue(links, node);
+        pushing.link().configure(1_000L * LONG.sizeBytes());
+        int[] peers = IntStream.range(0, 200).toArray();
 
-        queue.push(copies, new int[0], List.of(LONG));
-        long bytesPerMilli = queue.link().configuredBytesPerSecond() / 1000;
-        for (int millis = 0; node.sent.size() < 200; millis++) {
-            assertThat(bytesTo(1) / bytesPerMilli - millis).as("ms queued").isBetween(0L, 50L);
+        pushing.push(peers, new int[0], List.of(SHORT));
+        assertThat(copies.getAndSet(0)).isEqualTo(200);
+        node.pass(1_000);
+
+        pushing.push(peers, new int[0], List.of(LONG));
+        for (int millis = 0; copies.get() < 200; millis++) {
             node.pass(1);
-            queue.tick();
+            pushing.tick();
+            assertThat(copies.get() - millis).as("ms queued").isBetween(1L, 50L);
         }
+        assertThat(node.nowMillis()).isGreaterThan(1_150);
     }
 
     private long bytesTo(int peer) {
