@@ -43,3 +43,6 @@ So the limit holds under its own seeds, and not under all.
 | `spike` at 0.4 of its length, 100 nodes | 1.4 s at p99 in its worst second |
 
 None gave anything up. `rolling` and `crashes` cannot be shortened, since a restart is not: their faults then overlap, beyond a third. Two such runs were stopped.
+
+**Four real nodes on one machine,** `steady.json` for 30 s from a cold start, three runs each in turn; p50 / p99 in ms. Runs in brackets lost minutes of processor time to their host.
+Version 1 had 133 / 393, 131 / 504 and (148 / 1,950). This code had 128 / 606, (179 / 2,540) and (138 / 823). So the median is level, and **the p99 is not shown to be**.

@@ -64,7 +64,8 @@ public final class Tempo {
     }
 
     public void sawElection(boolean wasLate) {
-        slack = Math.clamp(slack + (wasLate ? SLACK_PER_LATE_ELECTION : SLACK_PER_TIMELY_ELECTION), MIN_SLACK, MAX_SLACK);
+        slack = Math.clamp(
+                slack + (wasLate ? SLACK_PER_LATE_ELECTION : SLACK_PER_TIMELY_ELECTION), MIN_SLACK, MAX_SLACK);
     }
 
     /** An event that takes more than so many times as long as a supermajority's is a straggler, and no round leaves time for it. */

@@ -1,9 +1,9 @@
 package coop.tidewater.replica.mempool;
 
-import static coop.tidewater.replica.Tuning.KEPT_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
 import static coop.tidewater.replica.Tuning.COMFORTABLE_SHARE;
 import static coop.tidewater.replica.Tuning.KEPT_SHARE;
+import static coop.tidewater.replica.Tuning.KEPT_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.PAYLOAD_SHARE;
 

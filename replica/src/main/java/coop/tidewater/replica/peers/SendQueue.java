@@ -1,10 +1,9 @@
 package coop.tidewater.replica.peers;
 
-import java.util.stream.IntStream;
-import static coop.tidewater.replica.Tuning.PUSH_BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
+import static coop.tidewater.replica.Tuning.PUSH_BURST_MILLIS;
 
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

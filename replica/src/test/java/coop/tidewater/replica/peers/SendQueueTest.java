@@ -1,14 +1,14 @@
 package coop.tidewater.replica.peers;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.lang.reflect.Proxy;
-import coop.tidewater.replica.Effects;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
