@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 
 /** The frames that wait for one link. They are encrypted only when the socket has room, so until then all peers share one copy. */
@@ -32,6 +33,10 @@ final class FrameQueue {
 
     boolean isEmpty() {
         return bytes == 0;
+    }
+
+    boolean beginsWith(byte[] frame) {
+        return Arrays.equals(frames.peek(), frame);
     }
 
     void add(byte[] frame) {
