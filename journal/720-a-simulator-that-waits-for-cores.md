@@ -27,3 +27,6 @@ It charged the kernel 55 for each message. Messages of one moment now share a pa
 The simulator shows the swinging window and the bouncing forwards of [721](721-a-release-rate-without-memory.md), but no run of it collapsed as the real ones did.
 
 `Spans` gives real nodes and the simulator the same histograms, so the next fit needs no trace.
+
+The applier now takes 6.3 µs an action on a quiet machine, and is still charged 6. Most runs of [723](723-a-push-overflowed-the-uplink.md) charged 6.6. That also changed the timing of scripted tests,
+and `HoardsTest.theOnlyHolderOfAHoardRefersItsPeersToEachOther` then went on without any referral, so it was undone. That test reaches its path only narrowly.

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * @param applyMicrosPerItem on the one thread that applies blocks
  */
 record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting hosts) {
-    static final Costs TARGET = new Costs(Micros.ofMillis(3), 6.6, Noise.TARGET);
+    static final Costs TARGET = new Costs(Micros.ofMillis(3), 6, Noise.TARGET);
 
     /** The links' thread, for a message in or out. */
     static final double MESSAGE = 14;
