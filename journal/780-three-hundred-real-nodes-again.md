@@ -59,3 +59,11 @@ A dozen nodes each ran other options, beside 43 as shipped:
 | G1, 2.5 GB | 1.90 | 578 / 707 | 19 |
 | Generational Shenandoah | 2.08 | 580 / 724 | 25 |
 | ZGC | 2.10 | 584 / 718 | 37 |
+
+## The third run
+
+**The questions,** written before the run.
+
+1. Those four causes now have mends. Does `crashes.json`, as it is written, give nothing up, and at what wait? The simulator has no queue that overflows, which lay behind the first.
+2. What are the peak's figures over all client machines, and does a check that runs to its end find every promise kept? None has ended at this size.
+3. Do 99 real liars cost what the simulator says? `liars.json` has not run on real machines under the one-step rule.
