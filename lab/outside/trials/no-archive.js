@@ -36,11 +36,14 @@ export async function trouble(scene) {
   await strike('forge', machines.slice(-1));
 }
 
-export async function afterwards(scene) {
-  const { client, courier, crowd, log } = scene.recorder;
+export async function awaitRelease({ recorder: { client, courier, crowd, log } }) {
   const { height } = client.highest;
   const isReleased = await comesTrue(SEALING_MILLIS, async () => (await crowd.probe()) && (await courier.read('governance')).archives.released.height >= height);
-  log.announce('sealAwaited', { isReleased, height });
+  return log.announce('sealAwaited', { isReleased, height });
+}
+
+export async function afterwards(scene) {
+  const { isReleased, height } = await awaitRelease(scene);
   for (const machine of scene.machines.slice(0, tolerated(scene))) empty(machine.path('data/shards'));
   await recall(scene, isReleased, height);
 }
