@@ -1,7 +1,8 @@
 // History on the seats alone, with no whole copies left. As many nodes as may be faulty forge what they serve or lie wiped, and each of the others
 // must give all of the past. Then every disk is replaced, a third at a time, and a second mishap falls in each recovery. Meant for --nodes 16.
+import { readFileSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { ofAll, ofOne } from '../faults/faults.js';
+import { ofAll, ofOne as faults } from '../faults/faults.js';
 import { deck } from '../faults/schedule.js';
 import { allServe, comesTrue, tolerated } from '../trials.js';
 import { awaitRelease, checks as ofNoArchive } from './no-archive.js';
@@ -14,6 +15,19 @@ export const settings = ['snapshot-blocks = 16', 'history = 0 MB'];
 const MISHAPS = ['power loss everywhere', 'split', 'kill half'];
 const MISHAP_MILLIS = 3_000;
 const REPAIR_BEGINS_MILLIS = 60_000;
+
+export const ofOne = {
+  async 'false answers'(machine, { recorder }) {
+    await machine.kill();
+    writeFileSync(machine.path('false-answers'), '');
+    await machine.becomeLiar();
+    await recorder.untilWell(machine.id);
+    return async () => {
+      await machine.reform();
+      (await faults['empty disk'](machine, { recorder }))();
+    };
+  },
+};
 
 export async function trouble(scene) {
   const { machines, random, seconds } = scene;
@@ -29,15 +43,14 @@ export async function trouble(scene) {
   }
 }
 
-/** A forger that is sent no action forges none, so it keeps its seat and goes on serving. */
 async function recallPastLiars(scene, struck, mishap) {
   const { client } = scene.recorder;
   const everyone = client.nodes;
   const { isReleased, height } = await awaitRelease(scene);
   client.nodes = everyone.filter((node) => !struck.some(({ id }) => id === node));
-  const heals = await strike(scene, struck, (index) => (index % 2 === 0 ? 'forge' : 'empty disk'));
+  const heals = await strike(scene, struck, (index) => (index % 2 === 0 ? 'false answers' : 'empty disk'));
   await recall(scene, isReleased, height);
-  await notePruning(scene);
+  await noteHardship(scene, struck.filter(({ isRunning }) => isRunning));
   client.nodes = everyone;
   await recover(scene, struck, heals, mishap);
 }
@@ -45,7 +58,7 @@ async function recallPastLiars(scene, struck, mishap) {
 async function strike(scene, struck, faultOf) {
   const striking = Promise.all(struck.map((machine, index) => {
     scene.recorder.log.announce('fault', { fault: faultOf(index), node: machine.id });
-    return ofOne[faultOf(index)](machine, { ...scene, victims: [] });
+    return faults[faultOf(index)](machine, scene);
   }));
   await scene.recorder.expect('the faults take hold', striking);
   return striking;
@@ -69,10 +82,17 @@ async function recover(scene, struck, heals, mishap) {
 }
 
 /** A node knows an action by its id only while it keeps the block. */
-async function notePruning({ recorder: { client, courier, log } }) {
+export async function noteHardship({ recorder: { client, courier, log } }, liars) {
   const { seats } = await courier.read('governance');
   const answers = await Promise.all(client.nodes.map((node) => client.fetchReceipt(node, courier.settled[0].action.id)));
-  log.announce('pruningSeen', { seats: seats.length, whole: answers.filter(({ kind }) => kind === 'receipt').map(({ node }) => node) });
+  log.announce('hardship', {
+    seats: seats.length,
+    unpruned: answers.filter(({ code }) => code !== 'not-found').map(({ node }) => node),
+    forged: liars.map((liar) => Number(readFileSync(liar.path('false-answers.count'), 'utf8'))),
+  });
 }
 
-export const checks = { ...ofNoArchive, 'the trial read history that the nodes had pruned': (history) => history.all('pruningSeen').filter(({ whole }) => whole.length > 0) };
+export const checks = {
+  ...ofNoArchive,
+  'the trial met pruned history and false shards': (history) => history.all('hardship').filter(({ unpruned, forged }) => unpruned.length > 0 || forged.includes(0)),
+};

@@ -36,7 +36,7 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A real node in a process of its own, which behaves until it is given an {@link Order} or a {@link FalseClock}. */
+/** A real node in a process of its own, which behaves until it is given an {@link Order}, a {@link FalseClock} or {@link FalseAnswers}. */
 public final class LyingNode implements Tap, Insider {
     private static final int POLL_MILLIS = 50;
 
@@ -45,6 +45,7 @@ public final class LyingNode implements Tap, Insider {
     private volatile Middleman middleman = Middleman.NONE;
     private volatile Optional<Order> obeyed = Optional.empty();
     private final FalseClock clock = new FalseClock();
+    private final FalseAnswers answers = new FalseAnswers();
     private volatile @Nullable Parts parts;
     private @Nullable Committee committee;
     private boolean hasLied;
@@ -77,6 +78,7 @@ public final class LyingNode implements Tap, Insider {
                 .start(() -> NodeProcess.run(configFile, false, liar));
         while (true) {
             liar.clock.follow(folder);
+            liar.answers.follow(folder);
             Optional<Order> order = Order.of(folder);
             if (liar.parts != null && !order.equals(liar.obeyed)) {
                 liar.obey(order);
@@ -231,7 +233,7 @@ public final class LyingNode implements Tap, Insider {
 
     @Override
     public void send(int peer, Message message) {
-        parts().effects().send(peer, message);
+        parts().effects().send(peer, answers.inPlaceOf(message, random));
     }
 
     @Override
