@@ -171,6 +171,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [697](697-one-block-a-round-trip.md) Old ledgers fetched one block a round trip from the only sound one
 - [700](700-pruning-overtook-the-repair-of-shards.md) Pruning overtook the repair of shards
 - [705](705-one-liar-set-the-beat.md) One liar set the beat, and a restart could be dropped
+- [706](706-a-review-of-the-node.md) A review of the node's new mechanisms
 
 ## Operating a network
 
