@@ -310,6 +310,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [587](587-a-run-that-says-what-it-knows.md) A run that says what it knows
 - [603](603-the-gate-opened-before-the-ledger.md) A node said that it answered before its readers had the last blocks
 - [692](692-the-runs-from-outside-on-the-new-core.md) The runs from outside on the new order, state and history
+- [790](790-sixteen-nodes-and-the-worst-third.md) Sixteen real nodes against the worst third, both moves, and a second reading of history's tests
 - [693](693-a-wait-for-the-upgrade-that-never-ended.md) A wait for the upgrade that never ended
 
 ## Bugs

@@ -4,6 +4,7 @@ import { readFileSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { ofAll, ofOne as faults } from '../faults/faults.js';
 import { deck } from '../faults/schedule.js';
+import { Random } from '../random.js';
 import { allServe, comesTrue, tolerated } from '../trials.js';
 import { awaitRelease, checks as ofNoArchive } from './no-archive.js';
 import { recall } from './recall.js';
@@ -30,9 +31,9 @@ export const ofOne = {
 };
 
 export async function trouble(scene) {
-  const { machines, random, seconds } = scene;
+  const { machines, random, seconds, seed } = scene;
   const waiting = random.shuffled(machines);
-  const mishaps = deck(MISHAPS, random);
+  const mishaps = deck(MISHAPS, new Random(seed, 'mishaps'));
   const nextThird = () => waiting.splice(0, tolerated(scene));
   await sleep(1_000 * seconds);
   await recallPastLiars(scene, nextThird(), mishaps.next().value);
