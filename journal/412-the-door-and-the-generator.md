@@ -26,7 +26,7 @@ actions took a slot as one of 64 did. Slots are now counted in requests, and a h
 
 ## It is still missed, and by more
 
-At `4b1dc088` the same command had a longest wait of 76.5 s once, and gave actions up twice ([BENCHMARKS.md](../docs/BENCHMARKS.md#overload)). The old generator's limit had also held the storm back, and blocks now write
+At `4b1dc088` the same command had a longest wait of 76.5 s once, and gave actions up twice ([795](795-the-benchmarks-up-to-34531005.md#overload)). The old generator's limit had also held the storm back, and blocks now write
 statements' lines, so how much is due to the changes above is not known. The longest waits are the busiest node's. Three causes are suspected, and none is proved:
 
 - That node has most to do at its door, applies late, and so turns its window slowly. The others do not give way enough.

@@ -14,7 +14,7 @@ sent them 30.1 Mbit/s for about 4,400 actions a second, which is 855 bytes (`pea
 | A table of the hashes that a stream has had | About a third off the busiest node's replies, by arithmetic. Not built, since its link no longer limits. |
 | Fewer checks | The floor is 34% of all signatures, 1.3 cores at this rate. No library checks in batches. |
 
-The limit is now the median node's processor: 3.4 of 4 cores at 80,000, which stretches rounds to 400 ms. [BENCHMARKS.md](../docs/BENCHMARKS.md#the-highest-rate) has the plot.
+The limit is now the median node's processor: 3.4 of 4 cores at 80,000, which stretches rounds to 400 ms. [795](795-the-benchmarks-up-to-34531005.md#the-highest-rate) has the plot.
 
 ## The pay run
 

@@ -37,7 +37,7 @@ At `c7f71378`, alone on 32 cores, in turn, with the fixed client. No answer was 
 
 The aim was nothing given up in three runs of three. These nodes receipted 25,000 to 37,000 a second, so `crashes.json` is itself an overload for them. Both returning nodes always got back.
 But in the first two runs the killed node was still behind when the next was paused, so the network had to wait for it. `SharePacer` might have prevented that.
-The older code was not run on that machine, so **whether `overload.json` goes worse than before is not known.** Earlier it had given up nothing in three runs of `overload.json` ([BENCHMARKS.md](../docs/BENCHMARKS.md#overload)).
+The older code was not run on that machine, so **whether `overload.json` goes worse than before is not known.** Earlier it had given up nothing in three runs of `overload.json` ([795](795-the-benchmarks-up-to-34531005.md#overload)).
 
 One more run had a node killed for 4 s as the burst began, at 0.12 of the rate, with one shared core a node. It gave up nothing. The node voted 22 s after its start, and served after 71, when the backlog had gone.
 

@@ -232,6 +232,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [342](342-a-fleets-node-restarts-without-the-population.md) A fleet's node restarts without drawing the population
 - [343](343-real-devices.md) Devices, each with its own HTTPS connections
 - [362](362-the-benchmarks-up-to-b8db2d5.md) The benchmarks up to `b8db2d5`
+- [795](795-the-benchmarks-up-to-34531005.md) The benchmarks up to `34531005`
+- [796](796-version-2-timed-against-version-1.md) Version 2 timed against version 1
 
 ## Members
 
