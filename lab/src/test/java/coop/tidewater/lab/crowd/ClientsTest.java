@@ -65,6 +65,8 @@ class ClientsTest implements Timers, NodeApi {
         runUntil(0.6);
         assertThat(attempts).hasSize(1);
         runUntil(0.8);
+        assertThat(attempts).hasSize(2);
+        runUntil(0.9);
         assertThat(attempts).hasSize(3);
     }
 
