@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
@@ -18,7 +19,7 @@ import java.util.Optional;
 record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpointer archivist, Backfill backfill) {
     /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
     static Optional<LoadedState> open(
-            Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Committee next) {
+            Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
         OffHeap memory =
                 vault.store().scratchFolder().map(OffHeap::spillingInto).orElseGet(OffHeap::new);
         State state;
@@ -38,7 +39,7 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
                 checkpoint.anchor().header().height());
         return Optional.of(new LoadedState(
                 state,
-                new BlockMaker(genesis, state, next),
+                new BlockMaker(genesis, state, lineage),
                 index,
                 new Checkpointer(checkpoint, state, vault, index, cadence),
                 new Backfill(state, vault.disk())));

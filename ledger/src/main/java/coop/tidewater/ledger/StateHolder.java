@@ -54,7 +54,7 @@ final class StateHolder {
                                 vault,
                                 checkpoint,
                                 cadence,
-                                vault.history().lineageAfter(lastSeen.header()).newest())
+                                vault.history().lineageAfter(lastSeen.header()))
                         .orElse(null);
     }
 
@@ -182,7 +182,7 @@ final class StateHolder {
         Checkpoint checkpoint = last.restoredTo(goal.block, summary.posts().count());
         vault.disk().drain();
         Lineage lineage = vault.history().lineageAfter(goal.block.header(), goal.changes);
-        LoadedState loaded = LoadedState.open(genesis, vault, checkpoint, cadence, lineage.newest())
+        LoadedState loaded = LoadedState.open(genesis, vault, checkpoint, cadence, lineage)
                 .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
         var batch = new Batch();
         History.save(goal.block, goal.changes, batch);

@@ -25,4 +25,11 @@ public final class Conversion {
         trees.saltSpaces(secret);
         trees.price((number, account) -> account.withSalt(account.salt().stirredWith(secret, number)));
     }
+
+    /** The first blocks still bear version 1's last time. No rent is owed for the months in which the network then stood still. */
+    public static void goOn(Records records, long movedMillis, long timeMillis) {
+        if (Months.earliestAt(timeMillis) > Months.earliestAt(movedMillis)) {
+            new TreeConversion(records, Months.earliestAt(timeMillis)).dropArrears();
+        }
+    }
 }

@@ -70,6 +70,18 @@ final class TreeConversion {
         listMembers();
     }
 
+    void dropArrears() {
+        for (long number = 0; number < heldBytes.length; number++) {
+            Account old = records.accounts().get(number).orElseThrow();
+            if (old.extended().isPresent()) {
+                Account account = old.withAccess(withoutArrears(old.extended().get()));
+                records.accounts().set(number, account);
+                new AccessLists(trees).update(number, old.extended(), account);
+            }
+        }
+        trees.seal();
+    }
+
     void saltSpaces(Hash secret) {
         LongStream.range(0, records.spaces().count())
                 .filter(space -> !records.spaces().get(space).orElseThrow().open())
