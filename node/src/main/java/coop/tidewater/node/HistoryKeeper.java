@@ -68,7 +68,7 @@ final class HistoryKeeper implements HistoryEffects {
         this.state = new LedgerView(ledger);
         this.clock = platform.clock();
         this.pace = new CodingPace(platform);
-        this.own = guarded(threads.humblePool("history", 1));
+        this.own = guarded(threads.pool("history", 1));
         this.coder = guarded(threads.humblePool("history-coder", 1));
         this.importer = guarded(threads.humblePool("history-import", 1));
         this.server = guarded(threads.pool("history-server", 1));
