@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
@@ -11,6 +10,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;

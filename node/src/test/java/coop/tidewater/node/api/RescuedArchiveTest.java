@@ -92,6 +92,7 @@ class RescuedArchiveTest extends WithAnArchive {
         assertThat(archiver.held()).isEqualTo(new Reach(3 * Segment.BLOCKS, 2));
         assertHoldsOnlyTheTrueHistory();
         attestAndDrop(archiver);
+        client = patientClientOf(after);
         assertThat(receiptAt(paid)).isEqualTo(paid);
         assertThat(new Segment((name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), 1)
                         .allBlocks())
