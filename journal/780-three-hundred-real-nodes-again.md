@@ -67,3 +67,49 @@ A dozen nodes each ran other options, beside 43 as shipped:
 1. Those four causes now have mends. Does `crashes.json`, as it is written, give nothing up, and at what wait? The simulator has no queue that overflows, which lay behind the first.
 2. What are the peak's figures over all client machines, and does a check that runs to its end find every promise kept? None has ended at this size.
 3. Do 99 real liars cost what the simulator says? `liars.json` has not run on real machines under the one-step rule.
+
+At `1879f82b`. The hosts kept back 0.2, 1.2, 5.1 and 10%, which is the least of the three runs.
+
+| | 8,000 a second | 40,000, for 50 s | With 99 killed |
+|---|---|---|---|
+| **The wait, p50 / p99** | 619 / 897 | **766 / 1,081** | a p99 of 1.3 to 2.3 s, by the second |
+| A round, ms | 100 | 112, and 9% of elections late | 184 |
+| In the mempool | | 77 / 198 | 109 / 390 |
+| Ordering | | 458 / 747 | 835 / 1,445 |
+| Applying | | 53 / 197 | 79 / 269 |
+| Certifying | | 95 / 181 | 270 / 595 |
+
+The median node took 1.83 cores: the replica 0.38, applying 0.46, the links 0.28, signatures 0.25, the disk 0.18, the door 0.13, the JVM 0.13.
+
+**`crashes.json` gave up none of 5,605,051 actions, with 1,720 / 21,627 ms,** and 50.6 s at most. The nodes of the two machines that had lost over 8% were put among the killed. Each client machine ran two shares, and still sent 1.5 million retries over a second late.
+
+| Second | | p99, s |
+|---|---|---|
+| 30 | 99 are killed | 2.3, falling to 1.4 |
+| 60 | They are started. Most open at 75 to 80 | 3.3 by second 90 |
+| 100 | 60 are paused, while 73 others are still over 64 blocks behind. **No block is certified for about 10 s** | 24 |
+| 125 | 60 are slowed, with 960 MB waiting. It drains at 20,000 to 62,000 actions a second | 28, falling to 8 |
+| 150 | The load falls. The slowed nodes need until 190 | 2 |
+
+So the wait is that of a return. One node's snapshot of 135 MB took 15 s and loading it 7 more, and it was then 119 blocks behind again. Next: open sooner, patch a snapshot into the cells in memory, and give replaying more room.
+All 300 served the final position at second 226. But the report has no time for a paused node that had not yet filled in what it skipped.
+
+**No check ended whole.** The first share also fetches 100 statements, the busiest treasury's among them, and 70 s were not enough. At the peak the other seven ended, and found nothing.
+In `crashes.json` the runner waited 45 s for returning nodes first, and was stopped while it read the order.
+
+**The records of `liars.json` were lost:** the machines were given up before they had been copied. The log of the largest of 16 shares has all 846,739 receipts, at 983 / 2,933 ms, and 201 honest nodes at the final position.
+Its p99 was 3.0 s by second 40, while only the 24 forgers lied. Those are the place to look.
+
+## Older runs on such machines
+
+| Workload | Commit | p50 / p99 | Aim for p99 | |
+|---|---|---|---|---|
+| `liars.json`: 99 liars | `1707b48` | 1,090 / 3,572 | 5,000 | |
+| `payroll.json`: 2 million paid, one signature each | `01928fc` | 832 / 1,417 | 2,000 | all paid in 65 s |
+
+**On 100 such machines,** one node each:
+
+| Workload | Commit | p50 / p99 | Worst co-op's p99 | |
+|---|---|---|---|---|
+| `peak.json` | `d0bac26` | 672 / 926 | 1,409 | `b8db2d5` had 774 / 1,024 and 1,278 on the same machines |
+| `bulk-payroll.json`: 2 million paid in batches | `29ceb72b` | 553 / 1,819 | 2,720 | all paid in 14.8 s. The aim for others' p99 is 1,500: **missed** |
