@@ -1,5 +1,9 @@
 package coop.tidewater.node.api;
 
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,7 +86,7 @@ class RescuedArchiveTest extends WithAnArchive {
     }
 
     @Test
-    void anArchiveThatIsStartedAgainGoesBack() {
+    void anArchiveThatIsStartedAgainGoesBack() throws Exception {
         assertThat(caughtUp().held()).isEqualTo(new Reach(3 * Segment.BLOCKS, 4));
         Receipt paid = rescue();
         client = clientOf(after);
@@ -92,6 +96,12 @@ class RescuedArchiveTest extends WithAnArchive {
         assertThat(archiver.held()).isEqualTo(new Reach(3 * Segment.BLOCKS, 2));
         assertHoldsOnlyTheTrueHistory();
         attestAndDrop(archiver);
+        try (var http = HttpClient.newHttpClient()) {
+            URI entry = URI.create("http://127.0.0.1:" + after.api.address().getPort() + "/v1/entries/" + paid.position());
+            assertThat(http.send(HttpRequest.newBuilder(entry).build(), BodyHandlers.discarding()).statusCode())
+                    .as("the first request is not refused")
+                    .isEqualTo(200);
+        }
         client = patientClientOf(after);
         assertThat(receiptAt(paid)).isEqualTo(paid);
         assertThat(new Segment((name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), 1)
