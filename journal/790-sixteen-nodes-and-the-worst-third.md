@@ -57,3 +57,15 @@ By the numbers of [PROMISE-LIST.md](../docs/PROMISE-LIST.md), which gains 88 to 
 - **Kept:** 1 to 9, 11 to 14, 17, 20 to 22, 28, 29, 34, 35, 45 to 47, 68, 70, 76, 77 and 101.
 - **Kept in part:** 10, 15, 18, 19, 31 (forgers), 36 (empty disks), 37, 40 (the move), 41, 43, 48, 49, 56, 78, 83, 84, 86, and 89 to 96 as far as the load reaches within one month.
 - **Not checked in these runs:** 16, 23 to 26, 30, 32, 33, 38, 39, 42, 44, 50 to 55, 57 to 67, 69, 71, 72, 74, 75, 79 to 82, 85, 87, 88, 97 to 100 and 102. No node forked, withheld, was paused or had an old disk in a recorded run.
+
+## Again, at `8cfaf841`
+
+On a calmer machine, with history's thread no longer giving way, and all three side by side on 32 cores.
+
+| Run | Verdict |
+|---|---|
+| `worst-third` on 16 nodes, fresh seed 299861741: 5,734 actions and 19 faults | All 35 rows kept |
+| The move of a running network | Nothing lost, and a pause of 9.7 s. Another, at the usual rate beside other work, paused for 16.6 |
+| The move of a killed one | Nothing lost |
+
+So the pauses of 81 and 47 s went with a starved machine. Nothing was done to shorten them.
