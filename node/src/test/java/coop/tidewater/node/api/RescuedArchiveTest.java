@@ -1,9 +1,5 @@
 package coop.tidewater.node.api;
 
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +23,10 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -97,8 +97,10 @@ class RescuedArchiveTest extends WithAnArchive {
         assertHoldsOnlyTheTrueHistory();
         attestAndDrop(archiver);
         try (var http = HttpClient.newHttpClient()) {
-            URI entry = URI.create("http://127.0.0.1:" + after.api.address().getPort() + "/v1/entries/" + paid.position());
-            assertThat(http.send(HttpRequest.newBuilder(entry).build(), BodyHandlers.discarding()).statusCode())
+            URI entry =
+                    URI.create("http://127.0.0.1:" + after.api.address().getPort() + "/v1/entries/" + paid.position());
+            assertThat(http.send(HttpRequest.newBuilder(entry).build(), BodyHandlers.discarding())
+                            .statusCode())
                     .as("the first request is not refused")
                     .isEqualTo(200);
         }
