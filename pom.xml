@@ -30,8 +30,8 @@
     <!-- Tests tagged "long" run in .ci/run, which clears this. -->
     <excludedGroups>long</excludedGroups>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
-    <!-- Records may hold bytes, enums are encoded by ordinal, and Netty reports a failed write to the channel. -->
-    <errorProne.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:NullAway:ERROR</errorProne.checks>
+    <!-- Records may hold bytes, enums are encoded by ordinal, Operation inherits its records, and Netty reports a failed write to the channel. -->
+    <errorProne.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:NonCanonicalType:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:NullAway:ERROR</errorProne.checks>
     <!-- In the product's code nothing is null unless it says @Nullable. Fields that picocli fills in are exempt. -->
     <nullAway.options>-XepOpt:NullAway:AnnotatedPackages=coop.tidewater -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</nullAway.options>
   </properties>
