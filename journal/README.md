@@ -252,7 +252,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [770](770-claims.md) Claims: invoices, missed rents and refunds
 - [771](771-moving-and-closing.md) Moving and closing an account
 - [775](775-three-months-of-books.md) Three months of a housing co-op's and a bakery's books, and the eight faults that they showed
-- [776](776-a-strangers-rent.md) A stranger's rent stands among a landlord's arrears. Open
+- [776](776-a-strangers-rent.md) A stranger's rent stood among a landlord's arrears
 - [640](640-a-request-paid-under-version-1.md) A request that was paid under version 1 is found on the statement
 - [556](556-what-outlives-a-phone.md) Mandates and offices belong to accounts
 - [670](670-one-key-votes-for-a-trustee.md) One key votes for a trustee

@@ -72,7 +72,9 @@ test("one tap collects every rent, of a half-paid one the rest, and what bounces
   await town.network.settle();
 
   const office = await landlord.phone();
-  await office.press("Collect all that is due");
+  await expect(listOf(office, "New monthly payments")).toContainText(ben.number);
+  await expect(listOf(office, "Owed to you")).toBeHidden();
+  await office.press("Collect from all the new ones");
   await expect(office.dialog).toContainText("Collect 560 credits, in 6 payments?");
   await office.confirm();
   await expect(office.dialog.getByRole("alert")).toContainText(/5 of 6 are paid.*It bounced/);

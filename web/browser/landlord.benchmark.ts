@@ -64,7 +64,7 @@ for (const members of [10, 10_000, 300_000]) {
 
       await grant(network, "Rent", tenants);
       const said = await time("commons mandate collect", () =>
-        network.commons("mandate", "collect", "--as", "bob").catch(({ stdout }) => stdout),
+        network.commons("mandate", "collect", "--new", "--as", "bob").catch(({ stdout }) => stdout),
       );
       expect(said).toContain(`${paid.toLocaleString("en")} of ${tenants.toLocaleString("en")} payments are made`);
 

@@ -79,11 +79,13 @@ interface Props {
   /** Checks what was typed, and changes nothing. */
   readonly review: (field: Fields, data: FormData) => Question | Promise<Question>;
   readonly quiet?: boolean;
+  /** A dialog that is open stays. */
+  readonly isHidden?: boolean;
   readonly children?: ComponentChildren;
 }
 
 /** A form whose button only asks. Cancel keeps what was typed. */
-export function ConfirmedForm({ review, ...form }: Props) {
+export function ConfirmedForm({ review, isHidden, ...form }: Props) {
   const asked = useSignal<Parameters<typeof Confirmation>[0] | undefined>(undefined);
   const ask = async (field: Fields, data: FormData) => {
     const question = await review(field, data);
@@ -95,7 +97,7 @@ export function ConfirmedForm({ review, ...form }: Props) {
   };
   return (
     <>
-      <Form {...form} onSubmit={ask} />
+      {!isHidden && <Form {...form} onSubmit={ask} />}
       {asked.value && <Confirmation {...asked.value} />}
     </>
   );

@@ -34,7 +34,14 @@ export async function exportAccount(client: Client, account: bigint, trying: Try
     account,
     record: await client.read(queries.account(account), trying),
     statement: rows.map(({ line, balance }) => ({ ...line, balance })),
-    claims: (await Promise.all([dues.owedTo(), dues.offered(), dues.owedBy(), dues.settled()])).flat(),
+    claims: (
+      await Promise.all([
+        dues.receivables().then(({ owed, promised }) => [...owed, ...promised]),
+        dues.offered(),
+        dues.owedBy(),
+        dues.settled(),
+      ])
+    ).flat(),
     tenants: await listOf(sorts.tenants, 0n),
     wards: await listOf(sorts.wards, 0n),
     readers: await listOf(sorts.readers, 0n),

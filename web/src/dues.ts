@@ -71,9 +71,26 @@ export class Dues {
     this.options = { ...options, party: options.party === undefined ? undefined : whole(options.party, "an account") };
   }
 
-  /** With the invoices that are not yet accepted. */
-  owedTo(): Promise<Due[]> {
-    return this.#steadily(sorts.claims, () => this.#tenants());
+  /**
+   * `owed` has the invoices that are not yet accepted. `promised` has the rents of those from whom the account has never
+   * collected, since anybody can set one up. A `party` that is named is no stranger, so all its rents are owed.
+   */
+  async receivables(): Promise<{ owed: Due[]; promised: Due[] }> {
+    const all = await this.#steadily(sorts.claims, () => this.#tenants());
+    if (this.options.party !== undefined || !all.some(({ kind }) => kind === "rent"))
+      return { owed: all, promised: [] };
+    const accepted: ReadonlySet<bigint | undefined> = await this.acceptedTenants();
+    const isOwed = ({ kind, debtor }: Due) => kind !== "rent" || accepted.has(debtor);
+    return { owed: all.filter(isOwed), promised: all.filter((due) => !isOwed(due)) };
+  }
+
+  async owedTo(): Promise<Due[]> {
+    return (await this.receivables()).owed;
+  }
+
+  async acceptedTenants(): Promise<Set<bigint>> {
+    const entries = await this.#list(sorts.acceptedTenants, this.options.party ?? 0n, (payer) => payer);
+    return new Set(entries.map(({ key }) => key));
   }
 
   owedBy(): Promise<Due[]> {

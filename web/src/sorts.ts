@@ -28,8 +28,10 @@ const ofAccount = <K, V>(tag: number, key: Codec<K>, value: Codec<V>): Sort<K, V
 });
 
 export const sorts = {
-  /** The monthly payments to an account, by payer. */
+  /** The monthly payments to an account, by payer. Anybody can set one up. */
   tenants: byNumber(2, "accounts", list(Tenancy)),
+  /** Those from whom it has collected. Only their rents are its claims. */
+  acceptedTenants: byNumber(30, "accounts", Nothing),
   /** Who names an account as guardian or officer, as of their last action. `proposed`: only an open motion does. */
   wards: byNumber(3, "accounts", choice(["proposed", "guardian", "officer"])),
   /** Who may read an account, each with the key that named them. That ends when the key leaves the account. */

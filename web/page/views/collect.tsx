@@ -96,8 +96,10 @@ async function collectionsFrom(session: Session, payers: readonly Payer[]): Prom
   if (connection.isInVersion1)
     return payers.flatMap(({ rents }) => rents.filter(mayCollect)).map((rent) => collectionOf(rent, connection));
   const named = new Set<bigint | undefined>(payers.map((payer) => payer.account));
-  const dues = await session.duesOf(account, payers.length === 1 ? payers[0]?.account : undefined).owedTo();
-  return dues
+  const { owed, promised } = await session
+    .duesOf(account, payers.length === 1 ? payers[0]?.account : undefined)
+    .receivables();
+  return [...owed, ...promised]
     .filter(({ debtor, mandate }) => named.has(debtor) && !mandate?.held)
     .flatMap((due) => collectionOfDue(due) ?? []);
 }
@@ -205,19 +207,78 @@ export function Collect({ session }: { session: Session }) {
 
 const isSettled = ({ rents }: Payer) => rents.length > 0 && !rents.some(({ isDue }) => isDue);
 
+async function readTenants(session: Session, known: readonly bigint[]) {
+  const payers = await readPayers(session, known);
+  const accepted = new Set([...known, ...(await session.duesOf(session.account).acceptedTenants())]);
+  return {
+    tenants: payers.filter(({ account }) => accepted.has(account)),
+    others: payers.filter(({ account }) => !accepted.has(account)),
+  };
+}
+
 function Payers({ session }: { session: Session }) {
   const accounts = session.payers.all.value;
   const isCollecting = session.errands.value.some(({ fate }) => fate.kind === "waiting");
-  const payers = useWatched(() => readPayers(session, accounts), [accounts.join(), isCollecting], REFRESH_MILLIS).value;
-  if (!payers?.[0]) return null;
+  const found = useWatched(() => readTenants(session, accounts), [accounts.join(), isCollecting], REFRESH_MILLIS).value;
+  if (!found) return null;
   return (
     <>
-      <h3>Who pays you</h3>
+      <PayerList
+        session={session}
+        payers={found.tenants}
+        title="Who pays you"
+        about="Those from whom you have collected"
+        button="Collect all that is due"
+      />
+      <PayerList
+        session={session}
+        payers={found.others}
+        title="New monthly payments"
+        about="Anybody can set one up. It counts as owed to you once you have tried to collect it. These are all"
+        button="Collect from all the new ones"
+      />
+    </>
+  );
+}
+
+interface PayerListProps {
+  readonly session: Session;
+  readonly payers: readonly Payer[];
+  readonly title: string;
+  readonly about: string;
+}
+
+/** Collecting can empty the list, and its dialog must stay to say what bounced. */
+function PayerList({ button, ...list }: PayerListProps & { readonly button: string }) {
+  const { session, payers } = list;
+  return (
+    <>
+      <PayerRows {...list} />
+      <ConfirmedForm
+        button={button}
+        quiet
+        isHidden={payers.length === 0}
+        review={() =>
+          reviewCollection(
+            session,
+            payers.map(({ account }) => account),
+          )
+        }
+      />
+    </>
+  );
+}
+
+function PayerRows({ session, payers, title, about }: PayerListProps) {
+  if (!payers[0]) return null;
+  return (
+    <>
+      <h3>{title}</h3>
       <small>
-        All who have set one up, and those whom this device has seen you collect from, as at {when(payers[0].time)}.
+        {about}, as at {when(payers[0].time)}.
       </small>
       <LongList
-        label="Who pays you"
+        label={title}
         items={payers.toSorted(
           (one, other) => Number(isSettled(one)) - Number(isSettled(other)) || Number(one.account - other.account),
         )}
@@ -238,16 +299,6 @@ function Payers({ session }: { session: Session }) {
           </li>
         )}
       </LongList>
-      <ConfirmedForm
-        button="Collect all that is due"
-        quiet
-        review={() =>
-          reviewCollection(
-            session,
-            payers.map(({ account }) => account),
-          )
-        }
-      />
     </>
   );
 }

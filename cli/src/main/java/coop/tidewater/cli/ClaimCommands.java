@@ -298,10 +298,12 @@ final class ClaimCommands {
                 show("Settled", dues.settled(), online, session);
                 return;
             }
-            Map<Boolean, List<Due>> owed = dues.owedTo().stream()
+            Dues.Receivables receivables = dues.receivables();
+            Map<Boolean, List<Due>> owed = receivables.owed().stream()
                     .collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
             show("Owed to it", owed.getOrDefault(true, List.of()), online, session);
             show("Asked of others, and not accepted", owed.getOrDefault(false, List.of()), online, session);
+            show("Promised monthly, by anybody who likes, and never collected", receivables.promised(), online, session);
             show("Owed by it", dues.owedBy(), online, session);
             show("Asked of it, by anybody who likes, and not accepted", dues.offered(), online, session);
         }
@@ -318,16 +320,19 @@ final class ClaimCommands {
                     Path out)
             throws IOException {
         try (Session session = online.open()) {
-            List<Due> owed = duesOf(account, online, session).owedTo();
+            Dues.Receivables receivables = duesOf(account, online, session).receivables();
             LocalDate today =
                     LocalDate.ofInstant(Instant.ofEpochMilli(session.lastReadMillis()), ZoneId.systemDefault());
             List<Due> late =
-                    owed.stream().filter(due -> due.isInArrearsOn(today)).toList();
+                    receivables.owed().stream().filter(due -> due.isInArrearsOn(today)).toList();
             if (out == null) {
                 show("In arrears", late, online, session);
             } else {
                 ClaimSheet.write(out, late, session.unit());
                 online.home().say(summaryOf("In arrears", late, session));
+            }
+            if (!receivables.promised().isEmpty()) {
+                online.home().say(ClaimWords.ofNewTenants(receivables.promised()).strip());
             }
         }
     }

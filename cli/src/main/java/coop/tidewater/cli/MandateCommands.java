@@ -175,11 +175,13 @@ final class MandateCommands {
             @Parameters(
                             paramLabel = "PAYER",
                             arity = "0..*",
-                            description = "Without any, all who have set one up to you.")
+                            description = "Without any, all from whom you have collected before.")
                     @Nullable
-                    List<String> named)
+                    List<String> named,
+            @Option(names = "--new", description = "Also collect from all others who have set one up to you, and so accept them as tenants.")
+                    boolean takesNew)
             throws IOException {
-        new RentCollection(acting, named == null ? List.of() : named).perform();
+        new RentCollection(acting, named == null ? List.of() : named, takesNew).perform();
     }
 
     static long monthOf(long timeMillis) {

@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.ClaimWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
@@ -27,9 +28,10 @@ import java.util.concurrent.CompletionException;
 /**
  * One run of {@code commons mandate collect}.
  *
- * @param payers none stands for all tenants
+ * @param payers none stands for all accepted tenants
+ * @param takesNew whether to collect from all who are not yet accepted as well
  */
-record RentCollection(Acting acting, List<String> payers) {
+record RentCollection(Acting acting, List<String> payers, boolean takesNew) {
     /** So many are sent one after the other, each with its line and its receipt's file. */
     private static final int FEW = 4;
 
@@ -121,14 +123,18 @@ record RentCollection(Acting acting, List<String> payers) {
             Dues all = session.duesOf(signer);
             var named = new LinkedHashSet<>(
                     payers.stream().map(acting.wallet()::account).toList());
+            Dues.Receivables unnamed = named.isEmpty() || takesNew ? all.receivables() : new Dues.Receivables(List.of(), List.of());
+            if (takesNew) {
+                dues.addAll(unnamed.promised());
+            }
             if (named.isEmpty()) {
-                dues.addAll(all.owedTo());
+                dues.addAll(unnamed.owed());
             } else if (named.size() > FEW
                     && !Version1Forms.isInVersion1(session.client().verifier())) {
                 var listed = new HashSet<>(all.tenants().keySet());
                 listed.retainAll(named);
                 named.removeAll(listed);
-                all.owedTo().stream()
+                all.receivables().all().stream()
                         .filter(due -> listed.contains(due.debtor()))
                         .forEach(dues::add);
             }
@@ -147,19 +153,21 @@ record RentCollection(Acting acting, List<String> payers) {
             long uncovered = dues.stream()
                     .filter(due -> due.key().isOfRent() && due.collection().isEmpty())
                     .count();
-            return new Owed(payments, withoutMandate, uncovered, asOfMillis);
+            return new Owed(payments, withoutMandate, uncovered, takesNew ? List.of() : unnamed.promised(), asOfMillis);
         }
     }
 
     /**
      * @param withoutMandate the payers who have set up no monthly payment to the signer, or have ended it
      * @param uncovered how many months are owed that only their payers can pay
+     * @param leftOut the rents of those who are not yet accepted
      */
-    private record Owed(List<Operation.Collect> payments, List<Long> withoutMandate, long uncovered, long asOfMillis) {
+    private record Owed(List<Operation.Collect> payments, List<Long> withoutMandate, long uncovered, List<Due> leftOut, long asOfMillis) {
         String others() {
-            return uncovered == 0
+            return (uncovered == 0
                     ? "."
-                    : ", but for " + uncovered + " that no mandate covers any more: see 'commons claim list'.";
+                    : ", but for " + uncovered + " that no mandate covers any more: see 'commons claim list'.")
+                    + ClaimWords.ofNewTenants(leftOut);
         }
 
         void requireMandates() {

@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import java.util.HashSet;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -87,9 +88,35 @@ public final class Dues {
         return new Dues(reader, verifier, account, OptionalLong.of(other));
     }
 
-    /** By debtor, with the invoices that are not yet accepted. Rents run through the month that it is on this device. */
+    /**
+     * Both are by debtor. Rents run through the month that it is on this device.
+     *
+     * @param owed with the invoices that are not yet accepted
+     * @param promised the rents of those from whom the account has never collected. Anybody can set one up
+     */
+    public record Receivables(List<Due> owed, List<Due> promised) {
+        public List<Due> all() {
+            return Stream.concat(owed.stream(), promised.stream()).toList();
+        }
+    }
+
+    /** A party that is {@linkplain #with named} is no stranger, so all its rents are owed. */
+    public Receivables receivables() {
+        List<Due> all = steadily(Sorts.CLAIMS, this::tenants);
+        var accepted = new HashSet<Long>();
+        party.ifPresent(accepted::add);
+        if (party.isEmpty() && all.stream().anyMatch(due -> due.key().isOfRent())) {
+            forEach(Sorts.ACCEPTED_TENANTS, 0L, _ -> true, (tenant, _) -> accepted.add(tenant));
+        }
+        Predicate<Due> isOwed = due -> !due.key().isOfRent() || accepted.contains(due.debtor());
+        return new Receivables(
+                all.stream().filter(isOwed).toList(),
+                all.stream().filter(isOwed.negate()).toList());
+    }
+
+    /** Those of the {@link #receivables} that are owed. */
     public List<Due> owedTo() {
-        return steadily(Sorts.CLAIMS, this::tenants);
+        return receivables().owed();
     }
 
     /** By creditor. */

@@ -215,11 +215,33 @@ class ClaimsTest {
     }
 
     @Test
-    @ExpectedToFail("journal 776: a monthly payment needs no consent of its recipient")
     void aStrangerPutsNothingAmongALandlordsArrears() {
-        grant(Long.MAX_VALUE, JANUARY);
+        grant(30, JANUARY);
+        passUntil(MARCH);
+        assertThat(List.of(
+                        byHand(1, "Rent"),
+                        perform(DEBTOR, new Operation.Collect(DEBTOR, "Rent", CREDITOR, 30, MARCH)),
+                        vote(new Motion.Cancel("Rent")),
+                        grant(Long.MAX_VALUE, APRIL)))
+                .containsOnly(DONE);
 
-        assertThat(Town.list(ledger, Sorts.TENANTS, CREDITOR, 0L)).isEmpty();
+        assertThat(Town.list(ledger, Sorts.ACCEPTED_TENANTS, CREDITOR)).isEmpty();
+    }
+
+    @Test
+    void aTenantIsAcceptedFromTheFirstCollectionUntilNothingIsOwed() {
+        grant(200, JANUARY);
+        assertThat(collect(200, JANUARY)).isEqualTo(Verdict.PAYER_SHORT);
+        vote(new Motion.Cancel("Rent"));
+        assertThat(Town.list(ledger, Sorts.ACCEPTED_TENANTS, CREDITOR)).containsOnlyKeys(DEBTOR);
+
+        forgive("Rent", ClaimKey.slotOf(JANUARY), 200);
+        assertThat(Town.list(ledger, Sorts.ACCEPTED_TENANTS, CREDITOR)).isEmpty();
+
+        passUntil(FEBRUARY);
+        assertThat(List.of(grant(30, FEBRUARY), collect(30, FEBRUARY), vote(new Motion.Cancel("Rent"))))
+                .containsOnly(DONE);
+        assertThat(account(CREDITOR).tree()).isEmpty();
     }
 
     @Test

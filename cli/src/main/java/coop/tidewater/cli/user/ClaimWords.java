@@ -1,5 +1,6 @@
 package coop.tidewater.cli.user;
 
+import java.util.List;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.protocol.Unit;
@@ -48,5 +49,14 @@ public final class ClaimWords {
     private static String nameOf(String name, ClaimKey key) {
         String quoted = "\"" + Words.harmless(name) + "\"";
         return key.isOfRent() ? quoted + " for " + Months.named(key.month()) : "the " + key.kindName() + " " + quoted;
+    }
+
+    /** A further sentence, if there are such rents. */
+    public static String ofNewTenants(List<Due> promised) {
+        return promised.isEmpty()
+                ? ""
+                : " That leaves out the accounts from which nothing has ever been collected: "
+                        + promised.stream().mapToLong(Due::debtor).distinct().count()
+                        + ". 'commons claim list' shows them. To accept them, name them to 'commons mandate collect', or add --new.";
     }
 }

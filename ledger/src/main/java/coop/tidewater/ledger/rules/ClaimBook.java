@@ -15,6 +15,9 @@ final class ClaimBook {
     /** So many of a creditor's settled claims are looked at for each new one. */
     static final int SETTLED_SAMPLE = 4;
 
+    /** No more of one debtor's are searched for a rent. */
+    private static final int FEW_CLAIMS = 16;
+
     private static final int SETTLED_KEPT_DAYS = 400;
 
     /** An invoice, a refund and a century of rent. */
@@ -88,6 +91,35 @@ final class ClaimBook {
         if (isKept && !claim.isOpen()) {
             forgetOldOnesAfter(creditor, key);
         }
+        if (!isKept && before.isPresent()) {
+            releaseIfQuit(creditor, key.party());
+        }
+    }
+
+    /** The room of the tenant's mandate, or of a month that is owed, covers the entry. */
+    void acceptTenant(long landlord, long tenant) {
+        var accepted = trees.of(Sorts.ACCEPTED_TENANTS, landlord);
+        if (accepted.get(tenant).isEmpty()) {
+            accepted.put(tenant, true);
+        }
+    }
+
+    /** Forgets a tenant who has no monthly payment to the landlord any more, and owes no month. */
+    void releaseIfQuit(long landlord, long tenant) {
+        if (trees.hasAccount(landlord)
+                && trees.of(Sorts.TENANTS, landlord).get(tenant).isEmpty()
+                && trees.of(Sorts.ACCEPTED_TENANTS, landlord).get(tenant).isPresent()
+                && !mayOweRent(landlord, tenant)) {
+            trees.of(Sorts.ACCEPTED_TENANTS, landlord).set(tenant, Optional.empty());
+        }
+    }
+
+    private boolean mayOweRent(long landlord, long tenant) {
+        List<Map.Entry<ClaimKey, Claim>> some = trees.of(Sorts.CLAIMS, landlord)
+                .from(ClaimKey.firstOf(tenant), FEW_CLAIMS, key -> key.party() == tenant)
+                .entries();
+        return some.size() == FEW_CLAIMS
+                || some.stream().anyMatch(claim -> claim.getKey().isOfRent());
     }
 
     /** Writes down the months that a rent owes through that one, where they have no claim yet. */

@@ -251,6 +251,9 @@ final class PaymentRules {
         if (wanted.amount() != owed.left()) {
             return wanted.amount() > owed.left() ? Verdict.BEYOND_CLAIM : Verdict.NO_MANDATE;
         }
+        if (signer.number() == mandate.recipient()) {
+            debts.claims().acceptTenant(mandate.recipient(), wanted.payer());
+        }
         book.note(mandate.recipient(), key, owed.withPayment(owed.left()));
         Verdict verdict = move(wanted.payer(), mandate.recipient(), owed.left(), book);
         if (verdict == Verdict.INSUFFICIENT_FUNDS && signer.number() != wanted.payer()) {

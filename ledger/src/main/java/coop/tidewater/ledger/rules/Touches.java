@@ -69,7 +69,10 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.Collect rent ->
                 all(
                         ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount()))),
-                        ofAnyClaim(rent.recipient(), rent.payer(), rent.name()));
+                        Stream.concat(
+                                ofAnyClaim(rent.recipient(), rent.payer(), rent.name()),
+                                Stream.of(at(Sorts.ACCEPTED_TENANTS, signer, rent.payer()))
+                                        .filter(_ -> signer == rent.recipient())));
             case Operation.ChangeClaim(long own, ClaimChange change) ->
                 ofChange(own, change).toList();
             case Depart wanted ->
@@ -231,7 +234,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
 
     private Stream<Touch> ofEnding(long payer, Mandate.Monthly rent) {
         return Stream.concat(
-                Stream.of(at(Sorts.TENANTS, rent.recipient(), payer)),
+                Stream.of(at(Sorts.TENANTS, rent.recipient(), payer), at(Sorts.ACCEPTED_TENANTS, rent.recipient(), payer)),
                 rent.isDueIn(Months.earliestAt(timeMillis) - 1)
                         ? ofClaim(rent.recipient(), payer, rent.name())
                         : Stream.empty());

@@ -103,6 +103,7 @@ class PrivateDoorTest {
         for (String path : List.of(
                 "accounts/0/readers",
                 "accounts/0/tenants",
+                "accounts/0/accepted-tenants",
                 "accounts/0/wards",
                 "accounts/0",
                 "accounts/0/statement",

@@ -29,9 +29,12 @@ public final class Sorts {
     /** One entry, with those for which the account's record has no room. */
     public static final Sort<Boolean, Roles> MORE_ROLES = new Sort<>(
             1, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(in -> Roles.decode(in, false), Roles::encode));
-    /** The monthly payments to the account, by payer. */
+    /** The monthly payments to the account, by payer. Anybody can set one up. */
     public static final Sort<Long, List<Tenancy>> TENANTS =
             byNumber(2, Owner.Kind.ACCOUNT, Tenancy::decodeAll, Tenancy::encodeAll);
+    /** Those from whom it has collected, for as long as they have a monthly payment to it or owe a month. Only their rents are its claims. */
+    public static final Sort<Long, Boolean> ACCEPTED_TENANTS =
+            new Sort<>(30, Owner.Kind.ACCOUNT, Format.NUMBER, Format.NOTHING);
     /** The accounts that name it as a guardian or an officer. */
     public static final Sort<Long, Office> WARDS = byNumber(3, Owner.Kind.ACCOUNT, Office::decode, Office::encode);
 
@@ -87,6 +90,7 @@ public final class Sorts {
     private static final List<Sort<?, ?>> ALL = List.of(
             MORE_ROLES,
             TENANTS,
+            ACCEPTED_TENANTS,
             CLAIMS,
             DEBTS,
             OFFERS,

@@ -107,6 +107,7 @@ public final class Target {
                     case "spaces/*/moderators" -> list(Sorts.MODERATORS, number(name));
                     case "spaces/*/listings" -> list(Sorts.LISTINGS, number(name));
                     case "accounts/*/tenants" -> list(Sorts.TENANTS, account(name));
+                    case "accounts/*/accepted-tenants" -> list(Sorts.ACCEPTED_TENANTS, account(name));
                     case "accounts/*/claims" -> claims(Sorts.CLAIMS, account(name));
                     case "accounts/*/debts" -> claims(Sorts.DEBTS, account(name));
                     case "accounts/*/offers" -> claims(Sorts.OFFERS, account(name));
