@@ -303,7 +303,11 @@ final class ClaimCommands {
                     .collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
             show("Owed to it", owed.getOrDefault(true, List.of()), online, session);
             show("Asked of others, and not accepted", owed.getOrDefault(false, List.of()), online, session);
-            show("Promised monthly, by anybody who likes, and never collected", receivables.promised(), online, session);
+            show(
+                    "Promised monthly, by anybody who likes, and never collected",
+                    receivables.promised(),
+                    online,
+                    session);
             show("Owed by it", dues.owedBy(), online, session);
             show("Asked of it, by anybody who likes, and not accepted", dues.offered(), online, session);
         }
@@ -323,8 +327,9 @@ final class ClaimCommands {
             Dues.Receivables receivables = duesOf(account, online, session).receivables();
             LocalDate today =
                     LocalDate.ofInstant(Instant.ofEpochMilli(session.lastReadMillis()), ZoneId.systemDefault());
-            List<Due> late =
-                    receivables.owed().stream().filter(due -> due.isInArrearsOn(today)).toList();
+            List<Due> late = receivables.owed().stream()
+                    .filter(due -> due.isInArrearsOn(today))
+                    .toList();
             if (out == null) {
                 show("In arrears", late, online, session);
             } else {
@@ -332,7 +337,8 @@ final class ClaimCommands {
                 online.home().say(summaryOf("In arrears", late, session));
             }
             if (!receivables.promised().isEmpty()) {
-                online.home().say(ClaimWords.ofNewTenants(receivables.promised()).strip());
+                online.home()
+                        .say(ClaimWords.ofNewTenants(receivables.promised()).strip());
             }
         }
     }

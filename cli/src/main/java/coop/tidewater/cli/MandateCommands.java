@@ -178,7 +178,10 @@ final class MandateCommands {
                             description = "Without any, all from whom you have collected before.")
                     @Nullable
                     List<String> named,
-            @Option(names = "--new", description = "Also collect from all others who have set one up to you, and so accept them as tenants.")
+            @Option(
+                            names = "--new",
+                            description =
+                                    "Also collect from all others who have set one up to you, and so accept them as tenants.")
                     boolean takesNew)
             throws IOException {
         new RentCollection(acting, named == null ? List.of() : named, takesNew).perform();

@@ -123,7 +123,8 @@ record RentCollection(Acting acting, List<String> payers, boolean takesNew) {
             Dues all = session.duesOf(signer);
             var named = new LinkedHashSet<>(
                     payers.stream().map(acting.wallet()::account).toList());
-            Dues.Receivables unnamed = named.isEmpty() || takesNew ? all.receivables() : new Dues.Receivables(List.of(), List.of());
+            Dues.Receivables unnamed =
+                    named.isEmpty() || takesNew ? all.receivables() : new Dues.Receivables(List.of(), List.of());
             if (takesNew) {
                 dues.addAll(unnamed.promised());
             }
@@ -162,11 +163,16 @@ record RentCollection(Acting acting, List<String> payers, boolean takesNew) {
      * @param uncovered how many months are owed that only their payers can pay
      * @param leftOut the rents of those who are not yet accepted
      */
-    private record Owed(List<Operation.Collect> payments, List<Long> withoutMandate, long uncovered, List<Due> leftOut, long asOfMillis) {
+    private record Owed(
+            List<Operation.Collect> payments,
+            List<Long> withoutMandate,
+            long uncovered,
+            List<Due> leftOut,
+            long asOfMillis) {
         String others() {
             return (uncovered == 0
-                    ? "."
-                    : ", but for " + uncovered + " that no mandate covers any more: see 'commons claim list'.")
+                            ? "."
+                            : ", but for " + uncovered + " that no mandate covers any more: see 'commons claim list'.")
                     + ClaimWords.ofNewTenants(leftOut);
         }
 

@@ -53,7 +53,8 @@ class MembersTest {
         network.succeeds("pay bob 300 --reference Deposit --beside-rent --as alice");
         assertThat(network.fails("mandate collect alice --as bob")).contains("would take it a second time");
         assertThat(network.fails("mandate collect alice --as alice")).contains("would take it a second time");
-        assertThat(network.succeeds("mandate collect --new --beside-rent --as bob")).contains("All that was due is paid");
+        assertThat(network.succeeds("mandate collect --new --beside-rent --as bob"))
+                .contains("All that was due is paid");
         assertThat(network.succeeds("list tenants bob")).contains("0-98 \"Rent\", 300 credits a month", "all 1 of");
         Files.writeString(
                 network.folder.resolve("bills.csv"), "account,credits,reference\n2-92,5,Eggs\n1-95,300,RENT\n");

@@ -1,6 +1,5 @@
 package coop.tidewater.client;
 
-import java.util.HashSet;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -14,6 +13,7 @@ import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -43,7 +43,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Invoices, rents and refunds stay owed until they are paid or forgiven, and are never paid beyond their amounts. */
 class ClaimsTest {

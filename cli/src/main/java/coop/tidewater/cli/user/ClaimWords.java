@@ -1,6 +1,5 @@
 package coop.tidewater.cli.user;
 
-import java.util.List;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.protocol.Unit;
@@ -9,6 +8,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import java.time.LocalDate;
+import java.util.List;
 
 /** Says in plain words what is owed. */
 public final class ClaimWords {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -27,9 +28,9 @@ final class BooksAudit {
     /** Each begins at another node. */
     private static final int MAX_CLIENTS = 8;
 
-    private static final int FETCHES_AT_ONCE = 16;
+    private static final int FETCHES_AT_ONCE = 32;
     /** Each failure takes a client's whole patience, and a few say all that there is to say. */
-    private static final int MAX_FAILURES = FETCHES_AT_ONCE;
+    private static final int MAX_FAILURES = 16;
 
     private final List<LedgerClient> clients;
     private final Findings findings;
@@ -48,7 +49,8 @@ final class BooksAudit {
             List<Endpoint> nodes,
             long position,
             BooksCheck check,
-            Findings findings) {
+            Findings findings,
+            Consumer<String> progress) {
         var clients = new ArrayList<LedgerClient>();
         try {
             while (clients.size() < Math.min(MAX_CLIENTS, nodes.size())) {
@@ -60,6 +62,7 @@ final class BooksAudit {
             }
             var audit = new BooksAudit(clients, findings);
             long firstKept = firstKeptPosition(clients.getFirst());
+            progress.accept("fetching old receipts");
             var fromArchives = new AtomicLong();
             audit.each(
                     check.receiptsToFetch(),
@@ -68,6 +71,7 @@ final class BooksAudit {
                         check.fetched(drawn, Fate.of(client, drawn.action()));
                         fromArchives.addAndGet(drawn.placement().position() < firstKept ? 1 : 0);
                     });
+            progress.accept("fetching statements");
             audit.each(
                     check.accountsToFetch(),
                     account -> "the statement of account " + account,
@@ -81,9 +85,8 @@ final class BooksAudit {
 
     /** A node that does not say is taken to keep everything. */
     private static long firstKeptPosition(LedgerClient client) {
-        return client.nodes().stream()
-                .mapToLong(node -> NodeAudit.orEmpty(node.firstKeptBlock(1))
-                        .join()
+        return client.nodes().stream().map(node -> NodeAudit.orEmpty(node.firstKeptBlock(1))).toList().stream()
+                .mapToLong(answer -> answer.join()
                         .flatMap(Function.identity())
                         .map(block -> block.header().firstPosition())
                         .orElse(0L))

@@ -324,7 +324,6 @@ final class ClientMachine implements AutoCloseable {
         chain.finish(outages);
         // Every share has followed the whole order, so one of them can ask for all.
         if (stage.share().index() == 0) {
-            progress.accept("fetching old receipts and statements");
             List<Endpoint> real = current.stream()
                     .filter(node -> !connections.isPlayed(node))
                     .map(node -> endpoints.get(node).forClients())
@@ -338,7 +337,8 @@ final class ClientMachine implements AutoCloseable {
                                     real,
                                     chain.tip().position(),
                                     books,
-                                    findings));
+                                    findings,
+                                    progress));
         }
         return new ShareRecord.Order(chain.tip().position(), chain.derived(), check.recognised(), order.landmarks());
     }

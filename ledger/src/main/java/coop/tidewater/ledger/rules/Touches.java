@@ -234,7 +234,9 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
 
     private Stream<Touch> ofEnding(long payer, Mandate.Monthly rent) {
         return Stream.concat(
-                Stream.of(at(Sorts.TENANTS, rent.recipient(), payer), at(Sorts.ACCEPTED_TENANTS, rent.recipient(), payer)),
+                Stream.of(
+                        at(Sorts.TENANTS, rent.recipient(), payer),
+                        at(Sorts.ACCEPTED_TENANTS, rent.recipient(), payer)),
                 rent.isDueIn(Months.earliestAt(timeMillis) - 1)
                         ? ofClaim(rent.recipient(), payer, rent.name())
                         : Stream.empty());
