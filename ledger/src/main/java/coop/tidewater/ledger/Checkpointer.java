@@ -95,10 +95,6 @@ final class Checkpointer {
         manifest = shelve();
         vault.pruner().checkpointed(state, bodyBytesSinceCheckpoint + blocks * History.HEADER_BYTES);
         index.forgetBelow(vault.pruner().firstKeptHeight());
-        if (!vault.pruner().isPaused()) {
-            vault.lines()
-                    .prune(state.certifiedGovernance().archives().released().height());
-        }
         sinceCheckpoint = new Batch();
         bodyBytesSinceCheckpoint = 0;
     }

@@ -17,6 +17,7 @@ import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.StateTable;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,8 +88,18 @@ public final class LedgerView implements SealingView {
     }
 
     @Override
-    public void pausePruning(boolean isPaused) {
-        ledger.vault().pruner().pause(isPaused);
+    public boolean keepWhole(BitSet periods, Reach released) {
+        Reach allowed = periods.isEmpty()
+                ? released
+                : released.min(
+                        new KeptPeriods(ledger.vault(), state().posts().firstKeptPage(), periods()).before(periods));
+        ledger.vault().pruner().allow(allowed);
+        return !allowed.equals(released);
+    }
+
+    /** Drops what it may at once, and not at the next checkpoint. The ledger is then to be closed. */
+    public void pruneNow() {
+        ledger.vault().pruner().pruneNow(state());
     }
 
     @Override

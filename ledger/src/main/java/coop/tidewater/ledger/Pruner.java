@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.lines.RecentLines;
 import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
@@ -21,10 +22,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Keeps the blocks within the operator's limit, and the posts within as much again, a checkpoint's worth at a time. It drops only what is
- * {@linkplain Archives#released() released}, and keeps all else whatever the limit.
+ * Keeps the blocks, the posts and the lines each within the operator's limit, a checkpoint's worth at a time. It drops only what is
+ * {@linkplain Archives#released() released} and {@linkplain #allow allowed}, and keeps all else whatever the limit.
  */
 final class Pruner {
+    static final Reach EVERYTHING = new Reach(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** An archive that has not attested for this long is not waited for. */
     private static final long ARCHIVE_SILENCE_MILLIS = 120_000;
@@ -35,6 +37,7 @@ final class Pruner {
     private final Store store;
     private final WriteBehind disk;
     private final SnapshotStore shelf;
+    private final RecentLines lines;
     private final Shredder shredder;
     private final long maxBytes;
 
@@ -46,9 +49,12 @@ final class Pruner {
 
     private long keptBytes;
     private long firstKeptHeight;
-    private volatile boolean isPaused;
+    private Reach releasedAtCheckpoint = Reach.NOTHING;
+    private long checkpointHeight;
+    private volatile Reach allowed = EVERYTHING;
 
-    Pruner(Store store, WriteBehind disk, SnapshotStore shelf, long maxBytes) {
+    Pruner(Store store, WriteBehind disk, SnapshotStore shelf, RecentLines lines, long maxBytes) {
+        this.lines = lines;
         this.store = store;
         this.disk = disk;
         this.shelf = shelf;
@@ -61,46 +67,54 @@ final class Pruner {
         });
     }
 
-    /** A lower limit must free a full disk, on which no checkpoint comes. No snapshot from before this state is served any more. */
-    void opened(State atCheckpoint) {
-        long height = atCheckpoint.anchor().header().height();
-        Reach released = atCheckpoint.certifiedGovernance().archives().released();
-        pruneBlocks(height, released.height(), new TreeMap<>());
-        releasedPages.put(height, released.pages());
-        prunePosts(atCheckpoint, released.pages());
+    /** Drops nothing at the checkpoints of that replay, since nobody has looked at the shards yet. */
+    void opened(State atCheckpoint, Runnable replay) {
+        note(atCheckpoint);
+        allowed = Reach.NOTHING;
+        replay.run();
+        allowed = EVERYTHING;
     }
 
-    /** Any thread may call it. */
-    void pause(boolean paused) {
-        isPaused = paused;
+    /** It drops nothing beyond that. Any thread may call it. */
+    void allow(Reach reach) {
+        allowed = reach;
     }
 
-    boolean isPaused() {
-        return isPaused;
+    /** For a full disk, on which no checkpoint comes. It keeps no posts for older snapshots, so the ledger is then to be closed. */
+    void pruneNow(State state) {
+        Reach unwanted = releasedAtCheckpoint.min(allowed);
+        pruneBlocks(checkpointHeight, unwanted.height(), new TreeMap<>());
+        prunePosts(state, unwanted.pages());
+        lines.prune(unwanted.height());
+    }
+
+    private void note(State atCheckpoint) {
+        checkpointHeight = atCheckpoint.anchor().header().height();
+        releasedAtCheckpoint = atCheckpoint.certifiedGovernance().archives().released();
+        releasedPages.put(checkpointHeight, releasedAtCheckpoint.pages());
+        if (releasedPages.size() > SnapshotStore.SNAPSHOTS) {
+            releasedPages.pollFirstEntry();
+        }
     }
 
     void checkpointed(State state, long bytes) {
         BlockHeader block = state.anchor().header();
-        Reach released = state.certifiedGovernance().archives().released();
+        note(state);
         count(block.height(), bytes);
-        Reach unwanted = isPaused
-                ? new Reach(0, 0)
-                : unwanted(state.certifiedGovernance().archives(), block.timeMillis());
+        Reach unwanted = unwanted(state.certifiedGovernance().archives(), block.timeMillis())
+                .min(allowed);
         pruneBlocks(
                 block.height(),
                 unwanted.height(),
                 new TreeMap<>(Map.of(block.height(), new Encoder().varint(bytes).toBytes())));
         forgetUnindexedPages();
-        releasedPages.put(block.height(), released.pages());
-        if (releasedPages.size() > SnapshotStore.SNAPSHOTS) {
-            releasedPages.pollFirstEntry();
-        }
         releasedPages.reversed().values().stream()
                 .skip(Ledger.MIN_SNAPSHOTS)
                 .findFirst()
                 .ifPresent(pages -> prunePosts(state, Math.min(pages, unwanted.pages())));
         shredder.checkpointed(
                 block.timeMillis(), () -> shelf.blocks().getLast().header().height());
+        lines.prune(releasedAtCheckpoint.min(allowed).height());
     }
 
     /** What is released, but for what only a vote has let go and a listed archive is still fetching. */

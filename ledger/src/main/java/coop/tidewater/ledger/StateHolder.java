@@ -65,14 +65,7 @@ final class StateHolder {
             if (staged.isPresent()) {
                 install(staged.get());
             } else if (hasState()) {
-                vault.pruner().opened(books().state());
-                vault.lines()
-                        .prune(books().state()
-                                .certifiedGovernance()
-                                .archives()
-                                .released()
-                                .height());
-                books().replayOwnBlocks(vault.history());
+                vault.pruner().opened(books().state(), () -> books().replayOwnBlocks(vault.history()));
             }
         } catch (RuntimeException e) {
             dropState();

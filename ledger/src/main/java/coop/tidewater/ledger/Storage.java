@@ -15,13 +15,14 @@ record Storage(Store store, WriteBehind disk, History history, SnapshotStore she
         var store = new CellLog(plain);
         var disk = new WriteBehind(store, diskThread);
         var shelf = new SnapshotStore();
+        var lines = new RecentLines(store, disk, maxHistoryBytes);
         return new Storage(
                 store,
                 disk,
                 new History(genesis, disk),
                 shelf,
-                new Pruner(store, disk, shelf, maxHistoryBytes),
-                new RecentLines(store, disk, maxHistoryBytes));
+                new Pruner(store, disk, shelf, lines, maxHistoryBytes),
+                lines);
     }
 
     Staging staging() {

@@ -324,7 +324,7 @@ class OldPostsTest {
 
     /** On a full disk it never comes to another checkpoint. */
     @Test
-    void aLowerLimitFreesWhatIsReleasedAtTheStart() {
+    void aLowerLimitFreesWhatIsReleasedWithoutACheckpoint() {
         MemoryStore store = town.founded.copy();
         Ledger first = Ledger.open(town.genesis, store, Runnable::run, ALWAYS);
         town.perform(first, AUTHOR, new Operation.Transfer(1, 1));
@@ -332,6 +332,8 @@ class OldPostsTest {
         release(first, new Reach(10, 1));
         assertThat(first.blocks(9, 1)).hasSize(1);
 
+        assertThat(open(store).blocks(9, 1)).as("merely opened").hasSize(1);
+        new LedgerView(open(store)).pruneNow();
         Ledger restarted = open(store);
 
         assertThat(restarted.blocks(9, 1)).isEmpty();

@@ -190,6 +190,7 @@ final class HistoryKeeper implements HistoryEffects {
                         WARNING,
                         "no peer gives some posts' texts in " + name
                                 + ". If no seat has them, they will count as erased");
+            case PRUNING_HELD_BACK -> LOG.log(WARNING, DiskPruning.ADVICE);
             case FAILING -> LOG.log(INFO, "it cannot get its shards of " + name + " yet, and keeps trying: " + detail);
             case CODED, IMPORTED, RECODED, SHARD_REBUILT, SHARD_REBUILT_BY_A_PEER, FORGOTTEN_EDITION -> {}
         }

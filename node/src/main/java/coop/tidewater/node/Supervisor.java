@@ -201,6 +201,9 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private Node start(boolean isRestored) {
+        if (Files.isDirectory(config.dataFolder()) && (freeBytes.getAsLong() < 2 * RESERVE_BYTES || !canMakeFiles())) {
+            makeRoom();
+        }
         while (true) {
             try {
                 return startOnASoundLedger(isRestored);
@@ -211,6 +214,15 @@ public final class Supervisor implements AutoCloseable {
                 LOG.log(WARNING, e.getMessage() + ". Nothing is lost, and the node starts once there is room");
                 LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
             }
+        }
+    }
+
+    private void makeRoom() {
+        try {
+            new DiskPruning(config, platform).pruneSafely().ifPresent(advice -> LOG.log(WARNING, advice));
+        } catch (IOException | RuntimeException e) {
+            // The start meets the same trouble, and knows what to do about it.
+            LOG.log(WARNING, "cannot prune the ledger: " + e.getMessage());
         }
     }
 

@@ -8,6 +8,7 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -30,6 +31,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -185,16 +187,7 @@ class RecoveryTest {
     void norIsItBackUntilItHasItsShards() throws Exception {
         network.start(0, 1, 2);
         network.wipe(3);
-        do {
-            payFor(Segment.BLOCKS);
-        } while (network.insist(0, node -> node.answer(new Query.OfGovernance(), 0))
-                        .join()
-                        .open(new Query.OfGovernance())
-                        .orElseThrow()
-                        .archives()
-                        .released()
-                        .height()
-                == 0);
+        payUntilReleased();
         var getsShards = new AtomicBoolean();
         startInProcess(3, altering("send", arguments -> {
             if (arguments[1] instanceof Message.AskHistory && !getsShards.get()) {
@@ -211,6 +204,48 @@ class RecoveryTest {
         getsShards.set(true);
         awaitBack(3);
         assertAnArchiveFillsFrom(3, Segment.BLOCKS);
+    }
+
+    private void payUntilReleased() {
+        do {
+            payFor(Segment.BLOCKS);
+        } while (network.insist(0, node -> node.answer(new Query.OfGovernance(), 0))
+                        .join()
+                        .open(new Query.OfGovernance())
+                        .orElseThrow()
+                        .archives()
+                        .released()
+                        .height()
+                == 0);
+    }
+
+    @Test
+    void aStartOnAFullDiskPrunesOnlyWhatItHasItsShardsOf() throws Exception {
+        network.start(0, 1, 2, 3);
+        payUntilReleased();
+        payFor(Segment.BLOCKS);
+        awaitBack(3);
+        IntStream.range(0, 4).forEach(network::kill);
+        Files.writeString(network.node(3).configFile(), "\nhistory = 0 MB\n", StandardOpenOption.APPEND);
+        NodeConfig config = NodeConfig.read(network.node(3).configFile());
+        Path shards = config.dataFolder().resolve("shards");
+
+        Path away = Files.move(shards, shards.resolveSibling("away"));
+        assertThat(keepsTheFirstLinesOnAFullDisk(config)).isTrue();
+        Files.move(away, shards);
+        assertThat(keepsTheFirstLinesOnAFullDisk(config)).isFalse();
+    }
+
+    private boolean keepsTheFirstLinesOnAFullDisk(NodeConfig config) {
+        new Supervisor(config, false, Tap.NONE, () -> 0).close();
+        try (Ledger ledger = Ledger.open(
+                network.genesis,
+                Optional.empty(),
+                config.dataFolder().resolve("ledger"),
+                config.cadence(),
+                Ledger.KEEP_ALL_HISTORY)) {
+            return ledger.lines().volumeAt(1).isPresent();
+        }
     }
 
     private void assertAnArchiveFillsFrom(int id, long height) {

@@ -7,6 +7,7 @@ import coop.tidewater.lab.sim.store.ShardDisk;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardShelf;
+import coop.tidewater.ledger.history.Stripes;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.action.Action;
@@ -29,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SealedHistoryTest {
     private static final long POST = 5;
+    private static final long HOUR_MILLIS = 3_600_000;
 
     private static ShardedNetwork withHistory(int seats, long historyBytes) {
         var network = new ShardedNetwork(seats, seats, historyBytes);
@@ -249,6 +253,164 @@ class SealedHistoryTest {
         network.settle();
         assertThat(network.peers.get(1).ledger.blocks(1, 0)).isEmpty();
         network.audit(List.of(2, 3)).run();
+    }
+
+    /** Every seat has a whole copy, and a limit that would drop it. No shard is left, and none can be written for now. */
+    private static ShardedNetwork withOnlyWholeCopies() {
+        ShardedNetwork network = withHistory(4, Ledger.KEEP_ALL_HISTORY);
+        network.run(20_000);
+        network.historyBytes = 0;
+        for (ShardedNetwork.Peer peer : network.peers.values()) {
+            peer.shards = new ShardDisk();
+            peer.shards.setFull(true);
+        }
+        return network;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void neitherAStartNorHoursDropTheLastWholeCopies(int hours) {
+        ShardedNetwork network = withOnlyWholeCopies();
+        network.peers.values().forEach(peer -> peer.start(peer.store));
+        network.nowMillis += hours * HOUR_MILLIS;
+        network.run(5_000);
+
+        assertThat(network.peers.values())
+                .noneMatch(peer -> peer.ledger.blocks(1, 0).isEmpty());
+        network.peers.values().forEach(peer -> peer.shards.setFull(false));
+        network.settle();
+        network.requireNothingLost();
+        network.runUntil(() -> network.ledger().blocks(1, 0).isEmpty());
+    }
+
+    @Test
+    void aFullDiskIsFreedUpToTheFirstPeriodWhoseShardsAreLacking() {
+        ShardedNetwork network = withHistory(4, Ledger.KEEP_ALL_HISTORY);
+        network.run(20_000);
+        ShardedNetwork.Peer peer = network.peers.get(0);
+        long lacking = network.periods().withBlock(50).orElseThrow();
+        peer.shards.names().stream()
+                .filter(name -> name.startsWith("0/" + lacking + "-"))
+                .forEach(peer.shards::delete);
+        long firstAtRisk = network.periods().get(lacking).span().after().height() + 1;
+
+        network.historyBytes = 0;
+        peer.start(peer.store);
+
+        assertThat(peer.ledger.blocks(1, 0)).isEmpty();
+        assertThat(peer.ledger.blocks(firstAtRisk, 0)).isNotEmpty();
+    }
+
+    /** Two of seven seats still have their shards, and three are needed. Gives the backups of the others'. */
+    private static Map<Integer, ShardDisk> loseAllButTwoFrom(int survivor, ShardedNetwork network) {
+        network.run(20_000);
+        var backups = new TreeMap<Integer, ShardDisk>();
+        network.peers.forEach((seat, peer) -> {
+            if (seat != survivor && seat != survivor + 1) {
+                backups.put(seat, peer.shards);
+                peer.shards = new ShardDisk();
+                peer.start(peer.store);
+            }
+        });
+        network.runUntil(() -> network.peers.get(backups.firstKey()).health.lost() > 0);
+        return backups;
+    }
+
+    private static void pass(int minutes, ShardedNetwork network) {
+        for (int left = minutes; left > 0; left -= 5) {
+            network.nowMillis += 5 * 60_000;
+            network.run(2_000);
+        }
+    }
+
+    /** The first two seats have data shards, and the last two parity. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void anErasedTextLeavesWhatRemainsOfALostPeriodAndBackupsStillRestoreTheRest(int survivor) {
+        ShardedNetwork network = withHistory(7, 0);
+        Section posts = firstPeriods(network, Section.Kind.POSTS);
+        IntPredicate hasItsShard = seat -> !new ShardShelf(network.peers.get(seat).shards)
+                .cells(Stripes.questionFor(0, posts, 0, 1).of(seat))
+                .isEmpty();
+        Action erasure = network.erasureOf(POST);
+        Map<Integer, ShardDisk> backups = loseAllButTwoFrom(survivor, network);
+        List<String> remains = network.peers.get(survivor).shards.names();
+
+        network.order(List.of(erasure));
+        pass(30, network);
+        assertThat(hasItsShard).as("while the disks may yet come back").accepts(survivor, survivor + 1);
+        pass(60, network);
+
+        assertThat(network.isInTheClearOnAnyShard(POST)).isFalse();
+        assertThat(IntStream.range(0, 7).filter(hasItsShard))
+                .as("only a data shard without the text stays")
+                .isEqualTo(survivor == 0 ? List.of(1) : List.of());
+        assertThat(network.peers.get(survivor).shards.names()).containsAll(remains);
+
+        backups.forEach((seat, backup) -> backup.names()
+                .forEach(name -> network.peers
+                        .get(seat)
+                        .shards
+                        .put(name, backup.get(name).orElseThrow())));
+        pass(30, network);
+        network.settle();
+        assertThat(network.isOnAnyShard(POST)).isFalse();
+        network.requireNothingLost();
+    }
+
+    @Test
+    void noRepairBringsAnErasedTextBackWhereOnlyTheBlocksOfItsPeriodAreLost() {
+        ShardedNetwork network = withHistory(7, 0);
+        network.run(20_000);
+        String bodies = firstPeriods(network, Section.Kind.BODIES).nameOf(0).toString();
+        network.peers.values().forEach(peer -> peer.shards.delete("0/0-part-" + bodies));
+        network.run(60_000);
+
+        network.erase(POST);
+        pass(30, network);
+        network.peers.tailMap(1).values().forEach(peer -> peer.start(peer.store));
+        pass(40, network);
+        network.run(60_000);
+
+        assertThat(network.isInTheClearOnAnyShard(POST)).isFalse();
+    }
+
+    @Test
+    void aPeriodThatWasDroppedBeforeItWasLostHoldsUpNoPruning() {
+        ShardedNetwork network = withHistory(7, 0);
+        network.run(60_000);
+        network.peers
+                .values()
+                .forEach(peer -> peer.shards.names().stream()
+                        .filter(name -> name.startsWith("0/0-part"))
+                        .forEach(peer.shards::delete));
+        network.runUntil(
+                () -> network.periods().get(0).isDoubtedIn(network.ledger().roster()));
+        long height = network.blocks.size();
+        network.runUntil(() -> network.peers.values().stream()
+                .allMatch(peer -> peer.ledger.blocks(height, 0).isEmpty()));
+    }
+
+    /** The seat has failed to repair the period for a while, which must not count towards the wait. */
+    @Test
+    void anEditionWhoseHeadCannotBeReadIsDeletedOnlyAfterTenMinutesOfThat() {
+        ShardedNetwork network = withHistory(4, 0);
+        ShardedNetwork.Peer peer = network.peers.get(0);
+        String head = "0/0-head-" + Hash.ZERO;
+        peer.shards = new ShardDisk();
+        peer.shards.setFull(true);
+        peer.start(peer.store);
+        pass(20, network);
+        peer.shards.setFull(false);
+        peer.shards.put(head, new byte[1]);
+        peer.shards.setUnreadable(head::equals);
+        network.runUntil(() -> peer.health.lacking() == 0);
+
+        pass(5, network);
+        assertThat(peer.shards.names()).contains(head);
+        pass(10, network);
+        assertThat(peer.shards.names()).doesNotContain(head);
+        network.audit(List.of(0, 1)).run();
     }
 
     @Test

@@ -45,6 +45,7 @@ import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.history.HistoryEffects;
 import coop.tidewater.replica.history.HistoryHealth;
+import coop.tidewater.replica.history.OfflinePruning;
 import coop.tidewater.replica.history.Reconciler;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
@@ -96,10 +97,14 @@ final class ShardedNetwork {
             start(store);
         }
 
+        /** As on a full disk, so it prunes first. */
         void start(MemoryStore from) {
             store = from;
-            ledger = Ledger.open(
-                    genesis, store, Runnable::run, new Cadence(4, 1 + seat.id() % 5, 1 << 17, 64 << 20), historyBytes);
+            Ledger stopped = open();
+            if (stopped.hasState()) {
+                OfflinePruning.prune(seat.id(), new LedgerView(stopped), new ShardShelf(shards));
+            }
+            ledger = open();
             var signatures = new SignatureChecks(genesis.hash(), new StandInSigner(seat));
             reconciler = new Reconciler(
                     seat.id(),
@@ -110,6 +115,11 @@ final class ShardedNetwork {
                     clock,
                     random.nextLong());
             health = HistoryHealth.UNKNOWN;
+        }
+
+        private Ledger open() {
+            return Ledger.open(
+                    genesis, store, Runnable::run, new Cadence(4, 1 + seat.id() % 5, 1 << 17, 64 << 20), historyBytes);
         }
 
         /** By a snapshot, and then all that is not released. */
@@ -193,9 +203,11 @@ final class ShardedNetwork {
     ArchiveSource archives = ArchiveSource.NONE;
     long nowMillis = 1;
     boolean dropsHolds;
+    /** For each seat from its next start. */
+    long historyBytes;
 
     private final Genesis genesis;
-    private final long historyBytes;
+
     private final Map<Long, Long> numbers = new HashMap<>();
     private final Clock clock = new Clock() {
         @Override
@@ -273,10 +285,14 @@ final class ShardedNetwork {
     }
 
     void erase(long post) {
+        order(List.of(erasureOf(post)));
+    }
+
+    Action erasureOf(long post) {
         StateProof proof = ledger().read(
                         new Query.OfPostRecord(post), audit(peers.keySet()).before(archives))
                 .proof();
-        order(List.of(sign(0, Operation.Erase.of(post, proof))));
+        return sign(0, Operation.Erase.of(post, proof));
     }
 
     Verdict vote(Change change) {
@@ -454,7 +470,8 @@ final class ShardedNetwork {
                     ShardDisk swept = peer.shards.copy();
                     var shelf = new ShardShelf(swept);
                     shelf.keepOnly(
-                            period, Map.of(sealed, shelf.head(period, sealed).orElseThrow()));
+                            period,
+                            List.of(shelf.head(period, sealed).orElseThrow().contents()));
                     return !swept.names().equals(peer.shards.names());
                 });
     }

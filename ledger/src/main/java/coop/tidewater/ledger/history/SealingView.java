@@ -7,6 +7,7 @@ import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.state.Reach;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -29,8 +30,12 @@ public interface SealingView {
     /** How many pages it is still fetching from its peers. */
     int pagesLacking();
 
-    /** Whether the ledger is to drop nothing of its whole copy for now, even what is released and beyond its limit. */
-    void pausePruning(boolean isPaused);
+    /**
+     * The ledger is to drop none of its whole copy of those periods, whatever its limit, and nothing beyond that reach.
+     *
+     * @return whether those periods hold back anything within it
+     */
+    boolean keepWhole(BitSet periods, Reach released);
 
     /** @param archives for what is released and not on this disk. The store is for drafts, and it rests before each read */
     WholeCopy wholeCopy(ArchiveSource archives, ListableStore store, Runnable rest);

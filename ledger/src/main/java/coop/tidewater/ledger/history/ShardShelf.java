@@ -11,6 +11,7 @@ import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -194,11 +195,11 @@ public final class ShardShelf {
     }
 
     /** Deletes all of the period's files but those of these editions, the heads first. */
-    public void keepOnly(long period, Map<Hash, Head> editions) {
+    public void keepOnly(long period, Collection<Contents> editions) {
         var kept = new HashSet<String>();
-        editions.forEach((digest, head) -> {
-            kept.add(nameOf(period, "head", digest));
-            for (Section section : head.contents.sections()) {
+        editions.forEach(contents -> {
+            kept.add(nameOf(period, "head", Hash.of(contents.bytes())));
+            for (Section section : contents.sections()) {
                 IntStream.range(0, section.parts())
                         .forEach(part -> kept.add(nameOf(period, "part", section.nameOf(part))));
             }

@@ -131,6 +131,14 @@ public final class RecentLines implements LineSource {
         return height;
     }
 
+    /** The first position of the oldest saved volume that reaches above that height. */
+    public OptionalLong firstPositionAbove(long height) {
+        return saved.values().stream()
+                .filter(volume -> volume.height > height)
+                .mapToLong(volume -> volume.after + 1)
+                .findFirst();
+    }
+
     /** Drops the oldest volumes while they are over the limit, but none that reaches above this height. */
     public void prune(long releasedHeight) {
         disk.then(_ -> {

@@ -218,6 +218,10 @@ public record Period(Span span, Optional<Seal> seal, Optional<Edition> open, lon
         return new Period(span, Optional.of(changed), open, dueMillis, failures);
     }
 
+    public boolean isDoubtedIn(Roster roster) {
+        return seal.filter(held -> held.isDoubtedIn(roster)).isPresent();
+    }
+
     public boolean isDueBy(long timeMillis) {
         return dueMillis != NOT_DUE && dueMillis <= timeMillis;
     }

@@ -40,6 +40,8 @@ public interface HistoryEffects {
         TEXTS_LOST,
         /** An edition that a rescue made the state forget is offered again. */
         FORGOTTEN_EDITION,
+        /** For an hour now, the ledger has had to keep released history whole. */
+        PRUNING_HELD_BACK,
         /** Again and again. */
         FAILING
     }

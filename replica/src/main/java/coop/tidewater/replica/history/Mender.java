@@ -18,6 +18,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,12 +39,14 @@ final class Mender {
     private final Stripes stripes;
     private final ShardShelf shelf;
     private final HistoryEffects effects;
+    private final RemainsEraser remains;
     private final RandomGenerator random;
 
     /** The last period that it has coded for a peer. */
     private @Nullable Standby standby;
 
-    Mender(Stripes stripes, HistoryEffects effects, RandomGenerator random) {
+    Mender(Stripes stripes, HistoryEffects effects, RemainsEraser remains, RandomGenerator random) {
+        this.remains = remains;
         this.stripes = stripes;
         this.shelf = stripes.shelf();
         this.effects = effects;
@@ -88,11 +91,12 @@ final class Mender {
         var failures = new ArrayList<CompletableFuture<Boolean>>();
         CompletableFuture<?> last = CompletableFuture.completedFuture(true);
         for (Section section : contents.sections()) {
+            BitSet givenUp = section.kind() == Section.Kind.POSTS ? remains.givenUpIn(contents, digest) : new BitSet();
             for (int part = 0; part < section.parts() && place != ShardPlacement.VACANT; part++) {
                 var asked = new ShardQuestion.Rebuilt(
                         contents.period(), digest, section.kind(), part * Section.STRIPES_PER_PART, place);
                 // A stripe that is lost must not keep the later ones from being mended.
-                failures.add(last.thenCompose(_ -> mendPart(section, asked, wasHeld)));
+                failures.add(last.thenCompose(_ -> mendPart(section, asked, givenUp, wasHeld)));
                 last = failures.getLast().exceptionally(_ -> false);
             }
         }
@@ -100,12 +104,14 @@ final class Mender {
     }
 
     /** @param first names the part's first shard */
-    private CompletableFuture<Boolean> mendPart(Section section, ShardQuestion.Rebuilt first, boolean wasHeld) {
+    private CompletableFuture<Boolean> mendPart(
+            Section section, ShardQuestion.Rebuilt first, BitSet givenUp, boolean wasHeld) {
         long period = first.period();
         int part = first.stripe() / Section.STRIPES_PER_PART;
         Optional<byte[]> readable = shelf.readablePart(period, section.nameOf(part));
         byte[] stored = readable.orElse(new byte[0]);
         List<ShardQuestion.Rebuilt> lacking = section.stripesOf(part)
+                .filter(stripe -> !givenUp.get(stripe))
                 .mapToObj(stripe ->
                         new ShardQuestion.Rebuilt(period, first.digest(), first.kind(), stripe, first.place()))
                 .filter(wanted -> shardIn(stored, section, wanted).isEmpty())

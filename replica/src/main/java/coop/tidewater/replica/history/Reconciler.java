@@ -22,14 +22,14 @@ import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.history.Sealing;
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.state.Ranges;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -65,11 +66,7 @@ public final class Reconciler {
     /** Readers that are a moment behind still find the edition before. */
     private static final int GRACE_MILLIS = 2_000;
 
-    /** An edition whose head cannot be read may be one to keep. But it may hold an erased text, so it goes after this. */
-    private static final int UNREADABLE_PATIENCE_MILLIS = 600_000;
-
-    /** The ledger's disk must not fill up because the shards' disk is full, or a period is lost. */
-    private static final long MAX_PRUNING_PAUSE_MILLIS = 3_600_000;
+    private static final long HELD_BACK_UNTIL_TOLD_MILLIS = 3_600_000;
 
     /** The work on one period. */
     private static final class Task {
@@ -101,6 +98,8 @@ public final class Reconciler {
     private final EditionMaker maker;
     private final PeerAudit audit;
     private final ShelfSurvey survey;
+    private final EditionSweeper sweeper;
+    private final RemainsEraser remains;
     private final SortedMap<Long, Task> tasks = new TreeMap<>();
 
     /** A period of which a peer has asked for cells in vain. Any thread may set it. */
@@ -114,7 +113,7 @@ public final class Reconciler {
     private int lastPagesLacking;
     private long textsMovedMillis;
     private boolean putsOffCoding;
-    private long lastSoundMillis;
+    private long unhinderedMillis;
 
     public Reconciler(
             int self,
@@ -135,14 +134,16 @@ public final class Reconciler {
             effects.rest();
             return certifies.test(block);
         });
-        this.mender = new Mender(stripes, effects, random);
+        this.survey = new ShelfSurvey(self, shelf);
+        this.remains = new RemainsEraser(stripes, survey, clock);
+        this.mender = new Mender(stripes, effects, remains, random);
         this.maker = new EditionMaker(stripes, mender, effects);
         this.audit = new PeerAudit(stripes, random);
-        this.survey = new ShelfSurvey(self, shelf);
+        this.sweeper = new EditionSweeper(state, shelf, clock);
         // Or a node that is often restarted would read the same periods every time.
         this.scrubbed = random.nextInt(Integer.MAX_VALUE);
-        this.lastSoundMillis = clock.nowMillis();
-        pausePruningIf(true);
+        this.unhinderedMillis = clock.nowMillis();
+        keepAllWhole();
     }
 
     /** As {@link Stripes} needs it. */
@@ -160,23 +161,20 @@ public final class Reconciler {
     public HistoryHealth tick(boolean isCurrent, boolean isFillingIn) {
         try {
             if (isCurrent) {
-                return reconcile(state.periods(), isFillingIn);
+                return reconcile(isFillingIn);
             }
         } catch (NotHeldException | UncheckedIOException _) {
             // A snapshot is replacing the state, or the store cannot even be listed.
         }
         survey.beginAgain();
         textsMovedMillis = clock.nowMillis();
-        pausePruningIf(true);
+        keepAllWhole();
         return HistoryHealth.UNKNOWN;
     }
 
-    /** If too many seats have lost their shards at once, the whole copies are all that a released period can be coded from again. */
-    private void pausePruningIf(boolean mayNeedWholeCopy) {
-        if (!mayNeedWholeCopy) {
-            lastSoundMillis = clock.nowMillis();
-        }
-        state.pausePruning(mayNeedWholeCopy && clock.nowMillis() - lastSoundMillis < MAX_PRUNING_PAUSE_MILLIS);
+    /** Until it knows which periods are at risk. */
+    private void keepAllWhole() {
+        state.keepWhole(new BitSet(), Reach.NOTHING);
     }
 
     /** While so, it begins no period that has never been sealed. Repairs and erasures go on. */
@@ -184,7 +182,10 @@ public final class Reconciler {
         putsOffCoding = isPutOff;
     }
 
-    private HistoryHealth reconcile(Periods periods, boolean isFillingIn) {
+    private HistoryHealth reconcile(boolean isFillingIn) {
+        // In this order, so that all which is released lies in those periods.
+        Reach released = state.released();
+        Periods periods = state.periods();
         int pagesLacking = state.pagesLacking();
         if (pagesLacking != lastPagesLacking || textsMovedMillis == 0) {
             textsMovedMillis = clock.nowMillis();
@@ -195,20 +196,27 @@ public final class Reconciler {
         periods.sealing().open().forEach(this::taskFor);
         survey.unsettled().takeWhile(_ -> tasks.size() < MAX_TASKS).forEach(this::taskFor);
         scrubIfDue(periods);
-        for (long number : List.copyOf(tasks.keySet())) {
+        remains.tick(number -> !tasks.containsKey(number) || !taskFor(number).isBusy);
+        var inTurn = new LinkedHashSet<>(new TreeSet<>(periods.sealing().open()));
+        inTurn.addAll(tasks.reversed().keySet());
+        for (long number : inTurn) {
             Period period = periods.get(number);
             // It is far cheaper to code from the whole copy, which is on its way.
             boolean mayFetch = !isFillingIn
-                    || period.span().beginsWithin(state.released())
+                    || period.span().beginsWithin(released)
                     || period.open().isPresent();
             if (!taskFor(number).isBusy && mayFetch) {
                 advance(number, period);
             }
         }
-        HistoryHealth health = survey.health(failing);
-        pausePruningIf(health.awaited().isPresent()
-                || periods.sealing().open().stream().map(periods::get).anyMatch(this::isDoubted));
-        return health;
+        if (!state.keepWhole(survey.atRisk(), survey.hasSeenAll() ? released : Reach.NOTHING)) {
+            unhinderedMillis = clock.nowMillis();
+        } else if (clock.nowMillis() - unhinderedMillis > HELD_BACK_UNTIL_TOLD_MILLIS) {
+            unhinderedMillis = clock.nowMillis();
+            effects.note(
+                    HistoryEffects.Happening.PRUNING_HELD_BACK, survey.atRisk().nextSetBit(0), "");
+        }
+        return survey.health(failing);
     }
 
     private Task taskFor(long number) {
@@ -253,7 +261,7 @@ public final class Reconciler {
             task.height = height;
             task.madeMillis = clock.nowMillis();
             tasks.put(number, task);
-            dropErasedIfUnsealed(number);
+            sweeper.dropErasedIfUnsealed(number);
         }
         if (task.isDone && period.open().isPresent()) {
             followTheLead(period.open().get(), task);
@@ -271,17 +279,14 @@ public final class Reconciler {
             task.sayMillis = clock.nowMillis() + STALL_MILLIS;
             effects.say(new Hold(self, number, height, task.claim.get()));
         }
-        if (task.isDone && isHeard && period.open().isEmpty() && hasWaitedToDrop(number, task)) {
-            dropOtherEditions(number, period.seal().orElseThrow());
+        if (task.isDone
+                && isHeard
+                && period.open().isEmpty()
+                && clock.nowMillis() - task.madeMillis >= GRACE_MILLIS
+                && sweeper.dropOtherEditions(number, period.seal().orElseThrow())) {
             survey.settled(number);
             tasks.remove(number);
         }
-    }
-
-    private boolean hasWaitedToDrop(long number, Task task) {
-        long waitedMillis = clock.nowMillis() - task.madeMillis;
-        return waitedMillis >= UNREADABLE_PATIENCE_MILLIS
-                || (waitedMillis >= GRACE_MILLIS && shelf.canReadHeadsOf(number));
     }
 
     /** Seats that coded from different sources must come together, or none of their claims may reach a supermajority. */
@@ -433,42 +438,6 @@ public final class Reconciler {
         }
     }
 
-    /**
-     * It holds the sealed edition. Any other goes only if that was sealed after it was begun, or after a rescue that it is older than. So
-     * none goes merely because this ledger does not know it yet, or any more.
-     */
-    private void dropOtherEditions(long number, Period.Seal seal) {
-        Committee committee = state.lineage().newest();
-        SortedMap<Hash, ShardShelf.Head> heads = shelf.headsOf(number);
-        if (heads.containsKey(seal.digest())) {
-            heads.entrySet()
-                    .removeIf(head -> !head.getKey().equals(seal.digest())
-                            && (head.getValue().stamp().height() < seal.height()
-                                    || (head.getValue().stamp().branch()
-                                                    < committee.branch().number()
-                                            && !seal.isOlderThanARescueOf(committee))));
-            shelf.keepOnly(number, heads);
-        }
-    }
-
-    /**
-     * A period may never seal, and then no seal takes the old editions away. One with a text that the open edition leaves out cannot be
-     * that edition or any later one, so it goes, and with it the parts that never got their head.
-     */
-    private void dropErasedIfUnsealed(long number) {
-        // The erasures are read first, so that none which comes in between is taken for an early one.
-        long[] erased = state.erasedIn(state.periods().get(number).span()).toArray();
-        Period period = state.periods().get(number);
-        Ranges late = period.open().map(Period.Edition::lateErasures).orElse(Ranges.NONE);
-        Ranges blanked = Ranges.of(LongStream.of(erased).filter(post -> !late.contains(post)));
-        if (period.seal().isEmpty() && !blanked.isEmpty()) {
-            SortedMap<Hash, ShardShelf.Head> heads = shelf.headsOf(number);
-            heads.values()
-                    .removeIf(head -> !blanked.stream().allMatch(head.contents().blanked()::contains));
-            shelf.keepOnly(number, heads);
-        }
-    }
-
     /** Any thread may ask, and may wait for the disk. A shard that is to be rebuilt goes to {@link #rebuild}. */
     public byte[] answerFromShelf(ShardQuestion question) {
         if (question instanceof ShardQuestion.Uncoded asked) {
@@ -494,9 +463,7 @@ public final class Reconciler {
     }
 
     private boolean isDoubted(Period period) {
-        return period.seal()
-                .filter(seal -> seal.isDoubtedIn(state.lineage().newest().roster()))
-                .isPresent();
+        return period.isDoubtedIn(state.lineage().newest().roster());
     }
 
     /** For a peer. The answer has no bytes if it cannot. */

@@ -12,8 +12,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,11 @@ final class ShelfSurvey {
     private final BitSet unsettled = new BitSet();
     private final BitSet lacking = new BitSet();
     private final BitSet lost = new BitSet();
+    private final BitSet doubted = new BitSet();
     private final BitSet unimported = new BitSet();
+
+    /** The lacking, and new ones that it has not seen in the store yet. */
+    private final BitSet unheld = new BitSet();
 
     /** Those that were sealed before it began. A slow seat is always a little behind with the later ones. */
     private final BitSet old = new BitSet();
@@ -73,7 +79,12 @@ final class ShelfSurvey {
         count = periods.sealing().periods();
         if (hasSeenAll) {
             unsettled.set((int) Math.min(known, count), (int) count);
+            unheld.set((int) Math.min(known, count), (int) count);
         }
+        periods.sealing()
+                .open()
+                .forEach(number ->
+                        doubted.set(number.intValue(), periods.get(number).isDoubtedIn(roster)));
         int folders = hasSeenAll ? (steps++ % STEPS_PER_FOLDER_LATER == 0 ? 1 : 0) : FOLDERS_PER_STEP_AT_FIRST;
         for (; folders > 0; folders--) {
             look(periods, roster, failing);
@@ -102,15 +113,19 @@ final class ShelfSurvey {
             if (seal == null) {
                 // An edition that was given up may have left a text behind that is erased by now.
                 unsettled.set(number, period.failures() > 0);
+                // What is to be imported rests on archives, and what is let go on nothing.
+                unheld.set(number, !period.isLetGo() && !unimported.get(number));
                 continue;
             }
             old.set(number, seal.height() <= beganHeight);
+            doubted.set(number, seal.isDoubtedIn(roster));
             if (!editions.contains(seal.digest())) {
                 lacks(number);
             } else if (!seen.get(number)
                     && (editions.size() > 1 || !seal.holders().contains(self))) {
                 unsettled.set(number);
             }
+            unheld.set(number, lacking.get(number));
             int holders = sound.computeIfAbsent(
                     seal.holders(),
                     seats -> Period.seated(seats, roster)
@@ -120,15 +135,41 @@ final class ShelfSurvey {
         margins.put(next, ofFolder);
     }
 
-    /** But for those that are lost, which only the scrub tries again. */
+    /** The newest first, since the ledger keeps its whole copy of them meanwhile. Only the scrub tries those again that are lost. */
     LongStream unsettled() {
-        return unsettled.stream()
-                .filter(number -> !lost.get(number) && number < count)
+        return IntStream.iterate(
+                        unsettled.previousSetBit((int) count - 1),
+                        number -> number >= 0,
+                        number -> unsettled.previousSetBit(number - 1))
+                .filter(number -> !lost.get(number))
                 .asLongStream();
+    }
+
+    boolean hasSeenAll() {
+        return hasSeenAll;
+    }
+
+    /** Those of which this seat may lack its shards, or too many seats do. A whole copy may be all that they can be coded from again. */
+    BitSet atRisk() {
+        var periods = (BitSet) unheld.clone();
+        periods.or(doubted);
+        return periods;
+    }
+
+    /** The next one after that, going round, which too many seats doubt. */
+    OptionalLong doubtedAfter(long period) {
+        return LongStream.of(doubted.nextSetBit((int) period + 1), doubted.nextSetBit(0))
+                .filter(number -> number >= 0)
+                .findFirst();
+    }
+
+    boolean isLost(long period) {
+        return lost.get((int) period);
     }
 
     void lacks(long period) {
         lacking.set((int) period);
+        unheld.set((int) period);
         unsettled.set((int) period);
     }
 
@@ -148,6 +189,7 @@ final class ShelfSurvey {
 
     void settled(long period) {
         unsettled.clear((int) period);
+        unheld.clear((int) period);
         seen.set((int) period);
     }
 

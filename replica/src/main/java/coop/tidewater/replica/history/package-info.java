@@ -5,6 +5,9 @@
  * Reconciler     what is wanted and not held, and what to say
  * EditionMaker   codes an open edition: the first from the whole copy, a later one from the stripes
  * Mender         checks an edition's shards, gets those that are lacking, and rebuilds peers'
+ * ShelfSurvey    holds the store's names against the seals, and knows which whole copies must stay
+ * EditionSweeper deletes the editions that are no longer needed
+ * RemainsEraser  takes erased texts out of a period that is lost
  * PeerAudit      asks the other holders for a cell now and then
  * </pre>
  */

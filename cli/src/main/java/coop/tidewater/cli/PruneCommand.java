@@ -1,0 +1,47 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.node.DiskPruning;
+import coop.tidewater.node.Platform;
+import coop.tidewater.node.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "prune",
+        description =
+                "Free a stopped node's disk: drop the released history beyond its setting 'history', as far as it has its shards of that.")
+final class PruneCommand implements Task {
+    @Mixin
+    private Home home;
+
+    @Parameters(paramLabel = "CONFIG", description = "The node's configuration file.")
+    private Path file;
+
+    // Frees a disk that is too full to take the shards that the node lacks. It is off because it can delete the last
+    // copy of history. Turn it on once the other nodes lack no shards. Journal 840.
+    @Option(
+            names = "--force",
+            description =
+                    "Drop it even where shards are lacking. Unless the other nodes have theirs, that history is lost for good.")
+    private boolean isForced;
+
+    @Override
+    public void perform() throws IOException {
+        NodeConfig config = NodeConfig.read(file);
+        var pruning = new DiskPruning(config, Platform.system(config));
+        if (isForced) {
+            pruning.pruneByForce();
+        } else {
+            pruning.pruneSafely().ifPresent(advice -> {
+                throw new CommandException(advice);
+            });
+        }
+        home.say("Dropped what was released at the last checkpoint, and is beyond the setting 'history'.");
+    }
+}

@@ -1,0 +1,196 @@
+package coop.tidewater.replica.history;
+
+import coop.tidewater.ledger.history.Contents;
+import coop.tidewater.ledger.history.PostBundles;
+import coop.tidewater.ledger.history.SealingView;
+import coop.tidewater.ledger.history.Section;
+import coop.tidewater.ledger.history.ShardShelf;
+import coop.tidewater.ledger.history.Stripes;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.Period;
+import coop.tidewater.replica.host.Clock;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Takes erased texts out of what is left of a lost period, which no new edition can replace. It zeroes this seat's shard of a stripe if that
+ * has such a text, or is parity of one. All else stays, to be read or to be joined with a backup.
+ */
+final class RemainsEraser {
+    /** A doubted period counts as lost once it could not be read for an hour, though the ledger moved on between all tries. */
+    private static final int PROBE_MILLIS = 600_000;
+
+    private static final int PROBES_UNTIL_LOST = 7;
+
+    /** What is known of a doubted seal. */
+    private static final class Watch {
+        final long sealedHeight;
+        Optional<Contents> contents = Optional.empty();
+        int failures;
+        long probedHeight;
+        long probeMillis;
+
+        Watch(long sealedHeight) {
+            this.sealedHeight = sealedHeight;
+        }
+    }
+
+    private final Stripes stripes;
+    private final SealingView state;
+    private final ShardShelf shelf;
+    private final ShelfSurvey survey;
+    private final Clock clock;
+    private final Map<Long, Watch> watches = new HashMap<>();
+
+    /** The lost periods that have been probed since their texts were last looked at. */
+    private final Set<Long> due = new TreeSet<>();
+
+    private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
+    private long last;
+
+    RemainsEraser(Stripes stripes, ShelfSurvey survey, Clock clock) {
+        this.stripes = stripes;
+        this.state = stripes.state();
+        this.shelf = stripes.shelf();
+        this.survey = survey;
+        this.clock = clock;
+    }
+
+    /** @param mayWrite whether nothing else is writing that period's files */
+    void tick(LongPredicate mayWrite) {
+        if (probe.isDone()) {
+            survey.doubtedAfter(last).ifPresent(this::probeIfDue);
+        }
+        for (long number : List.copyOf(due)) {
+            if (mayWrite.test(number)) {
+                due.remove(number);
+                lost(number).ifPresent(watch -> erase(number, watch));
+            }
+        }
+    }
+
+    private void probeIfDue(long number) {
+        last = number;
+        Period period = state.periods().get(number);
+        if (!period.isDoubtedIn(state.lineage().newest().roster())) {
+            watches.remove(number);
+            return;
+        }
+        Period.Seal seal = period.seal().orElseThrow();
+        Watch watch = watchOf(number).orElseGet(() -> new Watch(seal.height()));
+        if (clock.nowMillis() < watch.probeMillis
+                || state.certified().height() == watch.probedHeight
+                || state.erasedIn(period.span()).findAny().isEmpty()) {
+            return;
+        }
+        watches.put(number, watch);
+        watch.probeMillis = clock.nowMillis() + PROBE_MILLIS;
+        watch.probedHeight = state.certified().height();
+        probe = stripes.contents(number, seal.digest())
+                .thenCompose(contents -> {
+                    watch.contents = Optional.of(contents);
+                    return read(contents, survey.isLost(number));
+                })
+                .whenComplete((_, failure) -> {
+                    watch.failures = failure == null ? 0 : watch.failures + 1;
+                    if (watch.failures >= PROBES_UNTIL_LOST) {
+                        due.add(number);
+                    } else {
+                        watch.contents = Optional.empty();
+                    }
+                });
+    }
+
+    /** Up to the first stripe that fails. Lost disks cost all stripes of a section alike, so its last one is a fair sample. */
+    private CompletableFuture<?> read(Contents edition, boolean everyStripe) {
+        CompletableFuture<?> steps = CompletableFuture.completedFuture(true);
+        for (Section section : edition.sections()) {
+            int count = section.roots().size();
+            for (int stripe : IntStream.range(everyStripe ? 0 : Math.max(0, count - 1), count)
+                    .toArray()) {
+                steps = steps.thenCompose(_ -> stripes.whole(edition.period(), section, stripe));
+            }
+        }
+        return steps;
+    }
+
+    private Optional<Watch> watchOf(long number) {
+        return Optional.ofNullable(watches.get(number))
+                .filter(watch -> watch.sealedHeight
+                        == state.periods().get(number).seal().orElseThrow().height());
+    }
+
+    private Optional<Watch> lost(long number) {
+        return watchOf(number).filter(watch -> watch.failures >= PROBES_UNTIL_LOST);
+    }
+
+    /** Nobody can say what a part holds that belongs to no known edition, so it goes. Each try to code the period may leave some. */
+    private void erase(long number, Watch watch) {
+        var editions = new TreeMap<Hash, Contents>();
+        shelf.headsOf(number).forEach((digest, head) -> editions.put(digest, head.contents()));
+        watch.contents.ifPresent(found -> editions.put(found.claim().digest(), found));
+        watch.contents = Optional.empty();
+        shelf.keepOnly(number, editions.values());
+        editions.values().forEach(this::erase);
+    }
+
+    private void erase(Contents edition) {
+        Section posts = edition.section(Section.Kind.POSTS);
+        BitSet tainted = stripesWithErasedTexts(edition);
+        for (int part = 0; part < posts.parts(); part++) {
+            int[] ofPart = posts.stripesOf(part).filter(tainted::get).toArray();
+            byte[] bytes = ofPart.length == 0
+                    ? new byte[0]
+                    : shelf.part(edition.period(), posts.nameOf(part)).clone();
+            for (int stripe : ofPart) {
+                int start = Math.min(bytes.length, posts.offsetInPart(stripe));
+                Arrays.fill(
+                        bytes,
+                        start,
+                        Math.min(
+                                bytes.length,
+                                start + posts.stripe(stripe).layout().storedBytes()),
+                        (byte) 0);
+            }
+            if (bytes.length > 0) {
+                shelf.putPart(edition.period(), posts.nameOf(part), bytes);
+            }
+        }
+    }
+
+    /** The stripes of that edition's posts whose shards no repair is to bring back. */
+    BitSet givenUpIn(Contents edition, Hash digest) {
+        return lost(edition.period())
+                .filter(_ -> state.periods()
+                        .get(edition.period())
+                        .seal()
+                        .orElseThrow()
+                        .digest()
+                        .equals(digest))
+                .map(_ -> stripesWithErasedTexts(edition))
+                .orElseGet(BitSet::new);
+    }
+
+    /** Those in which this seat's shard tells anything of such a text. */
+    private BitSet stripesWithErasedTexts(Contents edition) {
+        Section posts = edition.section(Section.Kind.POSTS);
+        int place = stripes.placeIn(edition.placement());
+        var bundles = new PostBundles(edition);
+        var tainted = new BitSet();
+        state.erasedIn(edition.span())
+                .filter(post -> !edition.blanked().contains(post))
+                .forEach(post -> posts.stripesTellingOf(bundles.bundleOf(post), place, edition.period())
+                        .forEach(tainted::set));
+        return tainted;
+    }
+}
