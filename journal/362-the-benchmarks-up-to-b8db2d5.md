@@ -271,7 +271,7 @@ have a peak of 30 s, and clients that give up after 8 s:
 | 80,000 | 50,147 | 3,555 / infinite | 3.92 | 671,181 of 2,701,518 |
 
 In the last three rows the generator, busy with its retries, was itself late by 0.2, 0.8 and 2.0 s at p99.
-`java docs/pictures/Plot.java NAME.tsv` draws the plots.
+`java journal/pictures/Plot.java NAME.tsv` draws the plots.
 
 **Worse runs.** At `cf9ea60`, while the host was short of processors, 56,000 a second collapsed to 15,000, with the generator 4 s late.
 At `d6ed0f5`, before the heap was touched in advance, p99 at 40,000 was 230 ([journal 180](180-a-fixed-heap-touched-in-advance.md)).

@@ -315,6 +315,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [692](692-the-runs-from-outside-on-the-new-core.md) The runs from outside on the new order, state and history
 - [790](790-sixteen-nodes-and-the-worst-third.md) Sixteen real nodes against the worst third, both moves, and a second reading of history's tests
 - [693](693-a-wait-for-the-upgrade-that-never-ended.md) A wait for the upgrade that never ended
+- [870](870-a-manual-instead-of-a-notebook.md) A manual instead of a notebook
 
 ## Bugs
 

@@ -36,7 +36,7 @@ class KindTest {
     @Test
     void everyKindIsDocumentedAndKnownToTheTypeScriptLibrary() throws IOException {
         String document = Files.readString(Path.of("../docs/PROTOCOL.md"));
-        String table = document.substring(document.indexOf("| | Operation |"), document.indexOf("Change    ="));
+        String table = document.substring(document.indexOf("| Tag | Operation |"), document.indexOf("Change    ="));
         String library = Files.readString(Path.of("../web/src/actions.ts"));
         String codec = library.substring(library.indexOf("const WireOperation")).replaceAll("\\s", "");
 
