@@ -45,6 +45,6 @@ meant to show, because it watched the height of the one node that was still catc
   (Mended since: [160](160-name-only-what-came-in-turn.md).)
 - A liar may send forged blocks far ahead. They are held until their turn, and meanwhile slow catching up to one request at a time.
 - A liar may hand on parcels of old, well-signed actions, which honest nodes then carry.
-- Snapshots come only from seats of the roster that a node's ledger knows ([RECOVERY.md](../docs/RECOVERY.md), Limits).
+- Snapshots come only from seats of the roster that a node's ledger knows ([RECOVERY.md](../docs/ARCHITECTURE.md#catching-up), Limits).
 - If a node halts while its replica waits on 128 MiB of unwritten log, the supervisor's restart waits for ever.
   (Mended since: `HaltTest`.)

@@ -17,6 +17,6 @@ No test and no seed noticed, since no liar told that lie; it was found by readin
 "answers but does not sign", would have needed every client to learn it. But a node on its own disk signs whenever it is needed, so
 only an empty, restored or provably old disk is concerned. Such a node now says `catching up`, and answers nobody, until it signs.
 
-**An undeclared old disk in a standstill** still forks; [SECURITY.md](../docs/SECURITY.md) has the argument. Telling a copied folder by
+**An undeclared old disk in a standstill** still forks; [SECURITY.md](../docs/GUARANTEES.md) has the argument. Telling a copied folder by
 its inodes was considered and not built: it misses a restored volume, and a third of the nodes moved to new disks at once could never
 resume. The simulator's excuse is now counted, and was used in 2 of 14,000 seeds.

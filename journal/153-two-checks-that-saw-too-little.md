@@ -9,7 +9,7 @@ seats truly were together. `Stalls` had been told only of the network's links; `
 ends are awake. Killing a twin with its original was the other option. It would have changed the run, and weakened the attack.
 
 **1005433 and 1021062, P6.** A node on an undeclared old disk signed a slot again in a standstill, which is the
-[documented exception](../docs/SECURITY.md#what-is-not-promised). The first guess was that a peer held the event but was cut off.
+[documented exception](../docs/GUARANTEES.md#limits). The first guess was that a peer held the event but was cut off.
 That was wrong: all six peers answered, and none had anything newer. Those that once had it had lost it, unsynced, with their power,
 and the check still counted whatever a peer had ever logged.
 

@@ -16,4 +16,4 @@ turns to the next node and stays there (`OperatorsTest`). Nothing was changed.
 **Later, 22 of 4.1 million ended with "already used".** They were run again at `8a74daf`, with a line printed for each: 18 in seed 4006464, and 4 in 4018222. Both seeds
 keep the least history, and take a checkpoint every block or two, so a receipt lasts 64 or 128 blocks. Each action had been applied, in a block older than that,
 and at least three other nodes still had its receipt. A real client asks on until more than two thirds of its nodes agree, and even then does not say "not applied".
-With the standard checkpoints the least history is three and a half minutes of the peak ([RECOVERY.md](../docs/RECOVERY.md#disks)). Nothing was changed.
+With the standard checkpoints the least history is three and a half minutes of the peak ([RECOVERY.md](../docs/ARCHITECTURE.md#catching-up)). Nothing was changed.

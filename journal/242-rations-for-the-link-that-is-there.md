@@ -41,7 +41,7 @@ A spike on sound links is likelier than links a tenth of what their operators sa
 **What is left.** Liars on fast links can raise that floor, by filling their own events with replayed actions. Their flood then stops the rounds on thin links for as long as it lasts, as it did before. Not counting their payload would bring back
 the third fault. And what peers had saved up is served before a clog can show: 1 MiB each, which costs two seconds at 20 Mbit/s and twenty at 5.
 
-**Two tests failed when the order of statuses changed every run.** In seed 46 a node met the [known exception](../docs/SECURITY.md#what-is-not-promised) and lost its seat, and the simulated operators went on proposing to replace its keys; they now admit it anew.
+**Two tests failed when the order of statuses changed every run.** In seed 46 a node met the [known exception](../docs/GUARANTEES.md#limits) and lost its seat, and the simulated operators went on proposing to replace its keys; they now admit it anew.
 And `RelicTest`'s bound on lateness, which had been put back on lossy links, met a lost packet again. It now leaves out just the time for which a message was being sent again. That is more lenient there, and the same on lossless links.
 
 ## Pulls for chains that do not exist

@@ -5,7 +5,7 @@ drew 3.7 Gbit/s; 129 addresses took every connection. Each resource had a limit 
 `HostileClientsTest` has one test for each.
 
 **The choice.** One hierarchical queue, `FairQueue`, for every resource that is a flow, and `Holdings` along the same path for the two that are stocks: memory and
-connections. [FAIRNESS.md](../docs/FAIRNESS.md) has the result. `Turnstile`, `Brake`, `Usher`, `Doorway` and nineteen limits went.
+connections. [FAIRNESS.md](../docs/ARCHITECTURE.md#overload) has the result. `Turnstile`, `Brake`, `Usher`, `Doorway` and nineteen limits went.
 
 **Options that were reasoned about, not built.**
 

@@ -32,7 +32,7 @@ factor of two. Its collector stopped it every 3.6 s for 31 to 64 ms, which gave 
 
 ## Against real machines
 
-[SIMULATOR.md](../docs/SIMULATOR.md#against-real-machines) has the table. It is `./commons sim --scenario peak|crashes --nodes N`, seed 1, with the simulator of
+[SIMULATOR.md](../lab/README.md#the-simulator) has the table. It is `./commons sim --scenario peak|crashes --nodes N`, seed 1, with the simulator of
 `b6d7e7a` over the replica of `b8db2d5`. `peak` is 30 s long and the real one 120. Without faults the ratios are 0.81 to 0.93. **With them three of four miss the aim of 25%**, at 0.66 to 0.75.
 
 | 300 nodes | Simulated | Real |

@@ -5,9 +5,9 @@ simulated figures are from before the simulator charged for the processor ([360]
 
 Unless it is marked as simulated, a figure comes from real node processes, driven through their public API, with every answer
 verified. A run's record is then checked against every promise; one that did not get that far says "no verdict".
-[SIMULATOR.md](../docs/SIMULATOR.md) says what the simulator models. The main result is under [300 nodes](#300-nodes).
+[SIMULATOR.md](../lab/README.md#the-simulator) says what the simulator models. The main result is under [300 nodes](#300-nodes).
 The node has changed once since `c45f711`: `cbd824e` acts only after ten seconds without a certified round.
-[WORKLOADS.md](../docs/WORKLOADS.md) says how to run a workload, and how to read a report.
+[WORKLOADS.md](../lab/WORKLOADS.md) says how to run a workload, and how to read a report.
 
 ## The baseline
 
@@ -258,7 +258,7 @@ have a peak of 30 s, and clients that give up after 8 s:
          s/"seconds": 10,/"seconds": 1,/' workloads/peak.json > short.json
     ./commons bench short.json --nodes 4 --node-cores 4 --state-gb 0.2 --rate-factor R
 
-![Wait against load](../docs/pictures/wait-by-load.svg)
+![Wait against load](pictures/wait-by-load.svg)
 
 | Offered a second | Receipted | p50 / p99 | Cores, median node | Given up |
 |---|---|---|---|---|
@@ -324,7 +324,7 @@ it and then passed its block by snapshot answered "outcome unknown, ask another"
 
 ### Fewer nodes, one to a machine
 
-![Wait against nodes](../docs/pictures/wait-by-nodes.svg)
+![Wait against nodes](pictures/wait-by-nodes.svg)
 
 The plot's runs are of three commits, and the first two predate the work that made 300 hold.
 
@@ -361,7 +361,7 @@ line of log, in `fleet node` and the JVMs' starts. The wiped node kept its found
 
 ## Simulated
 
-These are not real processes: [SIMULATOR.md](../docs/SIMULATOR.md) says what stands in for what, and the waits are floors. Each row is one
+These are not real processes: [SIMULATOR.md](../lab/README.md#the-simulator) says what stands in for what, and the waits are floors. Each row is one
 run of seed 1 at 300 nodes and standard length, about 1.28 million actions. Every run in the table kept every promise and gave
 nothing up. Waits are in milliseconds; "healthy" counts the actions first sent to a healthy node.
 
@@ -401,7 +401,7 @@ In `third-down` the restarted nodes serve after 14 s and sign after 18 (the last
 | 1005433, 1021062 | P6 | the check, which did not recognise the known exception below |
 | 1080176 | P6 | the node, under a limit on parents that only simulations set; mended in `e57179c` |
 
-20,000 more, from 1,100,000, ran at `e57179c`, and none failed. Of the 100,000, in **17 seeds** an honest node on an undeclared old disk signed a slot twice in a standstill, which is the [exception to P6](../docs/SECURITY.md#what-is-not-promised).
+20,000 more, from 1,100,000, ran at `e57179c`, and none failed. Of the 100,000, in **17 seeds** an honest node on an undeclared old disk signed a slot twice in a standstill, which is the [exception to P6](../docs/GUARANTEES.md#limits).
 1,943 of 21.4 million actions ended without a receipt. The 36 that 2,000 of those seeds gave on later code were traced: each was applied, and its
 client was told to ask another node, which a simulated client does not ([224](224-two-alarms-that-were-not-the-nodes.md)).
 

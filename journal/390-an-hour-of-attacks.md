@@ -40,7 +40,7 @@ The commits are 4f8c40b, 9f3e1cc, 9e61840, eda9c33, f59df74, 897142a and 7e2d4aa
 
 ## What worked, and remains
 
-[SECURITY.md](../docs/SECURITY.md#what-a-client-can-still-do) lists these. The first three were run, and so was handing actions straight to other nodes. The others in that list were only read.
+[SECURITY.md](../docs/GUARANTEES.md#hostile-clients) lists these. The first three were run, and so was handing actions straight to other nodes. The others in that list were only read.
 
 - **Actions that take no position are free.** One member had 3,000 posts of 16 KB carried in 12 s and was charged nothing, by giving each an expiry 150 ms after the newest block. Rivals for one number cost
   it 50 KB for the same. The ledger cannot charge them, or a liar could drain an account by replaying its expired actions. A debt at the entry node was designed and not built: a burst large enough for a treasury

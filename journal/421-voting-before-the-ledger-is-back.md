@@ -4,7 +4,7 @@
 second 230, on a link of 25 MB/s, and its floor rose only with those blocks. In the simulated `crashes.json` at 300 nodes (`b262b77`) the killed nodes signed again 30 to 40 s after their restart.
 The paused ones were still out when the slow fifth began, so the slow nodes were needed, and p99 was 11.9 s.
 
-**What was built** (`aed9483`, "Vote before the ledger is back, and relay clients' requests meanwhile"). The floor follows the height that more peers claim than can be lying; [RECOVERY.md](../docs/RECOVERY.md#voting-first) has the argument.
+**What was built** (`aed9483`, "Vote before the ledger is back, and relay clients' requests meanwhile"). The floor follows the height that more peers claim than can be lying; [RECOVERY.md](../docs/ARCHITECTURE.md#catching-up) has the argument.
 A certificate would prove no more than that, and costs a round trip. All figures are simulated, one seed each; the losers were switches in a working copy, and were not committed.
 
 `./commons sim --scenario wake --nodes 300`, seconds from waking, median / last:

@@ -10,7 +10,7 @@ It also called itself serving from 32 blocks behind, which is ten seconds among 
 | A message of the replica's | Not built. The replica would only carry it. |
 | **Two more kinds of frame on the peers' link, from API to API** | The peer puts the requests in the lanes that clients' take, so its checks and shares apply unchanged. |
 
-[RECOVERY.md](../docs/RECOVERY.md#relaying) has the rules. In the simulated `wake` at 300 nodes, the p99 of the actions due while the fifth catches up was 2.0 to 2.1 s without relaying, and is 0.9 to 1.5 (one seed, with other changes between).
+[RECOVERY.md](../docs/ARCHITECTURE.md#catching-up) has the rules. In the simulated `wake` at 300 nodes, the p99 of the actions due while the fifth catches up was 2.0 to 2.1 s without relaying, and is 0.9 to 1.5 (one seed, with other changes between).
 
 **What it took two readers to see.** A true proof that a number is used must not be passed on, since a liar can give that in place of the receipt. A value must be as new as the node's own ledger, or a liar could
 have an honest node show an erased post to a reader who names no position.

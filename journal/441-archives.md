@@ -1,6 +1,6 @@
 # Archives
 
-**The problem.** A node filled 1 TB in 16 days of normal load, and nobody had to keep what it pruned. [ARCHIVES.md](../docs/ARCHIVES.md) has what was built.
+**The problem.** A node filled 1 TB in 16 days of normal load, and nobody had to keep what it pruned. [ARCHIVES.md](../docs/OPERATING.md#archives) has what was built.
 
 ## Choices
 

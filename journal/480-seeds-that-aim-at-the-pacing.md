@@ -5,7 +5,7 @@ Somebody who wrote none of the nodes' code attacked each change to ordering, sig
 ## The seeds
 
 **The problem.** The random seeds had clocks that were off by a fixed amount, which the beat allows for, and one liar that timed its witnesses. Nothing aimed at
-the early count, the tickets or the slowdown. `RandomPacing` now does ([SIMULATOR.md](../docs/SIMULATOR.md#adding-to-it)).
+the early count, the tickets or the slowdown. `RandomPacing` now does ([SIMULATOR.md](../lab/README.md#the-simulator)).
 
 One more draw changes all of a seed's plan, so seeds that had failed would have tested nothing. Drawing the new faults only for high seeds would have kept them out of CI.
 So a plan has an edition, and a failed seed keeps its own.

@@ -3,7 +3,7 @@
 **The problem.** Tried with files as programs export them, version 1 refused `30.00`, title rows, totals, `Yes`, a two-line address and two members of one name.
 It read no workbook. Worse, it dropped a `reference` column and published the file's name in its place, and Gnumeric turned 956 of the first 10,000 accounts into dates.
 
-**The choice.** `SheetReader` and `web/src/sheet/` follow [one set of rules](../docs/SHEETS.md), and run the cases in `web/test/sheets/`. Libraries cut the file into cells:
+**The choice.** `SheetReader` and `web/src/sheet/` follow [one set of rules](../docs/MEMBERS.md#spreadsheets), and run the cases in `web/test/sheets/`. Libraries cut the file into cells:
 FastCSV and fastexcel-reader, Papa Parse and read-excel-file. Our code only says what rows and cells mean.
 
 | Question | Options | Why |

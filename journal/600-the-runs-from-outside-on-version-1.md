@@ -1,6 +1,6 @@
 # The runs from outside on version 1
 
-Every run of [the check from outside](../docs/PROMISES.md) up to `b1de3a53`, as it was recorded then. Those on version 2 are in [601](601-the-runs-from-outside-on-version-2.md).
+Every run of [the check from outside](../lab/README.md#the-check-from-outside) up to `b1de3a53`, as it was recorded then. Those on version 2 are in [601](601-the-runs-from-outside-on-version-2.md).
 All were on one machine of 32 cores that others kept busy. The commit is the nodes'.
 
 ## Against the numbered list
@@ -20,7 +20,7 @@ The runs from 45d05f8c to 69e5d6fd found two new faults in the nodes, and showed
 - **Still broken, in ways that these runs did not try:** 28 and 32 by hoards in a large roster (order-6), 28 by an enemy that delays honest links (known-3), 29 by an undeclared rollback in a stall (known-2),
   and 55 and 56 within one co-op, by its steward or many of its members (load-15). The README's [known issues](../README.md#known-issues) have these and the other open bugs.
 - **Checked only scaled down:** 59 to 61, with four nodes at normal load, and an absence too short for a snapshot.
-- **Not checked:** the manual of 62, and what is [listed at the end](../docs/PROMISES.md#not-tested-from-outside).
+- **Not checked:** the manual of 62, and what is [listed at the end](../lab/README.md#the-check-from-outside).
 
 **From 9e9aa2ff to cc4c21c4,** by someone who wrote none of the nodes' code. These are all 35 runs, and one of them is of older nodes. Unless a row says otherwise it had `--nodes 4`.
 
@@ -278,11 +278,11 @@ The runs from 45d05f8c to 69e5d6fd found two new faults in the nodes, and showed
 | 9f0b7c10 | `--seed 17400 --nodes 4 --seconds 40 --rate 60 --trial rollback-in-a-stall,distance` | kept, but [known-2](known-2-an-undeclared-rollback.md) needs luck, so that is no evidence of a mend |
 | 30470e42 | `--seed 17411 --nodes 4 --seconds 80 --rate 80 --trial enrol-command,replies --only 'kill,empty disk,old disk,power loss,fork,cut off,split,kill all,power loss everywhere'` | kept |
 
-**The verdicts of those two tables,** by the numbers of [PROMISE-LIST.md](../docs/PROMISE-LIST.md):
+**The verdicts of those two tables,** by the numbers of [PROMISE-LIST.md](../lab/PROMISES.md):
 
 - **Broken before the mends, and kept by the same trials after:** 3, 13, 27, 36, 37, 43, and, but for what follows, 45 to 47, 49 and 50. 4, which 17297 never came to check, was kept too.
 - **Still broken then:** 46 on thin uplinks (28169; [thin-1](thin-1-a-long-page-holds-up-a-connection.md), mended since). And, in ways that these runs did not try: 45 and 46 with a far archive ([promises-7](promises-7-far-archive.md), mended since); 47, 49 and 50 in some cases
-  in which every node has skipped the same blocks ([history-1](history-1-new-disks-have-no-lines.md), [history-2](history-2-a-gap-and-then-new-disks.md), both mended since). [KNOWN-FAULTS.md](../docs/KNOWN-FAULTS.md) has the rest.
+  in which every node has skipped the same blocks ([history-1](history-1-new-disks-have-no-lines.md), [history-2](history-2-a-gap-and-then-new-disks.md), both mended since). [KNOWN-FAULTS.md](../docs/GUARANTEES.md#limits) has the rest.
 - **Kept before and after:** 1, 2, 5 to 7, 9, 11, 12, 14, 15, 17, 19 (but for the first halt), 20 to 22, 28, 29, 34, 35 (with the founders present), 40 (with honest operators), 48, 51, 56 (the quota for failures only), and of 8 the changes by the order.
 - **Kept after, and not checked before:** 39.
 - **Kept before, and not checked again in full:** 8, 10, 16, 18 (never twice; see 17284), 24 to 26, 30 (declared), 31, 33, 38, 41 (no moves), 42 (no node left behind), 44, 52, 53.
@@ -301,7 +301,7 @@ After the mend below, 327 was run again at 3a8824e (151,558 actions), and 343 at
 In all these runs the nodes kept only 1 MB of what the archive held.
 
 **What broke in 327.** One transfer was sent three times over. Two of the senders got its receipt; the third was still told `outcome-unknown` by every node 120 s after the load had ended
-([KNOWN-FAULTS.md](../docs/KNOWN-FAULTS.md#promises-that-are-not-kept-in-full)). A node now looks such a receipt up in the archives. The run broke off there, so it judged its 553 statements and 1,078 old receipts, but never came to
+([KNOWN-FAULTS.md](../docs/GUARANTEES.md#limits)). A node now looks such a receipt up in the archives. The run broke off there, so it judged its 553 statements and 1,078 old receipts, but never came to
 asking every node about the past, searching the archive, or the plants. The short run 333 was made for the first two of those.
 Otherwise 327 met all 23 kinds of fault at least twice, and killed the archive 11 times. A probe got its receipt within 10.1 s while the few were faulty, and every node served again within 11.3 s of each healing.
 Three nodes halted, each seconds after it was set to forge.
@@ -310,5 +310,5 @@ Three nodes halted, each seconds after it was set to forge.
 ([journal 394](394-the-check-from-outside-after-the-rewrite.md#the-runs-up-to-b8db2d5)). They broke P6 four times, each mended, and never P1 to P5.
 Five more, of up to ten nodes and up to 22259ca, kept P1 to P7 as far as they checked them. The replica has changed much since, so they say little of this code.
 
-**The [known exception to P6](../docs/KNOWN-FAULTS.md#promises-that-are-not-kept-in-full)** is met and excused by the simulator ([journal 153](153-two-checks-that-saw-too-little.md)).
+**The [known exception to P6](../docs/GUARANTEES.md#limits)** is met and excused by the simulator ([journal 153](153-two-checks-that-saw-too-little.md)).
 `lab/outside` does not excuse it, and has not met it.

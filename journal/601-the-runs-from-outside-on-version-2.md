@@ -1,6 +1,6 @@
 # The runs from outside on version 2
 
-Every run of [the check from outside](../docs/PROMISES.md) since `b1de3a53`, by someone who wrote none of the nodes' code. The processes were real, on one machine of 32 cores that others kept busy.
+Every run of [the check from outside](../lab/README.md#the-check-from-outside) since `b1de3a53`, by someone who wrote none of the nodes' code. The processes were real, on one machine of 32 cores that others kept busy.
 The command is `lab/outside/outside.js run --nodes 4`, followed by the words in the table. The commit is the nodes'. "Kept" says only that this run did not break a row.
 
 | Commit | Command | Result |
@@ -39,7 +39,7 @@ The command is `lab/outside/outside.js run --nodes 4`, followed by the words in 
 
 ## Where the promises stand
 
-By the numbers of [PROMISE-LIST.md](../docs/PROMISE-LIST.md). The runs had 4 to 16 nodes, and lasted minutes.
+By the numbers of [PROMISE-LIST.md](../lab/PROMISES.md). The runs had 4 to 16 nodes, and lasted minutes.
 
 - **Broken, and open:** 65, after a loss of power. The README's [known issues](../README.md#known-issues) break others, in ways that these runs did not try.
 - **Broken, and mended:** 36.

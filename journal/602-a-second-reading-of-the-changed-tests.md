@@ -5,7 +5,7 @@ or altered in a test, a scenario, a mutant, a check or CI from `b1de3a53` to e96
 
 ## The checker from outside
 
-The product's authors had carried its decoders and its model over themselves. Held against [PROTOCOL.md](../docs/PROTOCOL.md) and [ACCESS.md](../docs/ACCESS.md), every edit agrees with those. But:
+The product's authors had carried its decoders and its model over themselves. Held against [PROTOCOL.md](../docs/PROTOCOL.md) and [ACCESS.md](../docs/MEMBERS.md#protect-your-account), every edit agrees with those. But:
 
 | Found | Done |
 |---|---|

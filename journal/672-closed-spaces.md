@@ -1,6 +1,6 @@
 # Closed spaces
 
-Anybody could read a space by invitation. Logins would stop strangers and not operators, so a closed space is encrypted by its members. [CLOSED-SPACES.md](../docs/CLOSED-SPACES.md) has the design. Only the chosen options were built.
+Anybody could read a space by invitation. Logins would stop strangers and not operators, so a closed space is encrypted by its members. [CLOSED-SPACES.md](../docs/PROTOCOL.md#closed-spaces) has the design. Only the chosen options were built.
 
 ## A device's key
 

@@ -1,7 +1,7 @@
 # Three faults of a private door
 
 Four node processes and an archive were founded by the manual, and each member had a folder with only their own key. 38 paths were asked for as a stranger, another member, a guardian, a landlord,
-a removed member, a recovered account's old key, the owner and an operator, and with the owner's pass at another node. All answers were as [PRIVACY.md](../docs/PRIVACY.md) says.
+a removed member, a recovered account's old key, the owner and an operator, and with the owner's pass at another node. All answers were as [PRIVACY.md](../docs/GUARANTEES.md#privacy) says.
 No node's folder, and not the archive's, had a closed space's text. Seats' shards were not tried.
 
 | Fault | Cause | Mend |

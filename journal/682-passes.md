@@ -1,6 +1,6 @@
 # An honest node shows an account only to those who may read it
 
-**The problem.** Anybody who could reach a node could read every wage and rent. [PRIVACY.md](../docs/PRIVACY.md) has the rules that replace that. This entry has the reasons.
+**The problem.** Anybody who could reach a node could read every wage and rent. [PRIVACY.md](../docs/GUARANTEES.md#privacy) has the rules that replace that. This entry has the reasons.
 
 | How a reader says who it is | Against it |
 |---|---|

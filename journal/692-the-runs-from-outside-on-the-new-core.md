@@ -1,6 +1,6 @@
 # 692: The runs from outside on the new order, state and history
 
-Every run of [the check from outside](../docs/PROMISES.md) by someone who wrote none of 610 to 690. [601](601-the-runs-from-outside-on-version-2.md) has the earlier ones.
+Every run of [the check from outside](../lab/README.md#the-check-from-outside) by someone who wrote none of 610 to 690. [601](601-the-runs-from-outside-on-version-2.md) has the earlier ones.
 The processes were real, on 8 of 32 cores, at a load average of 40 to 285. So there were few runs, and none says anything of speed.
 The command is `lab/outside/outside.js run --nodes 4`, followed by the words in the table. A "+" is that commit with the release by seals merged in, which landed as 756426f0.
 
@@ -24,7 +24,7 @@ In one run of 60 at once that took 18 ms of processor time each, where it took 4
 
 ## Where the promises stand
 
-By the numbers of [PROMISE-LIST.md](../docs/PROMISE-LIST.md). "Kept" says only that no run broke it.
+By the numbers of [PROMISE-LIST.md](../lab/PROMISES.md). "Kept" says only that no run broke it.
 
 - **Broken, and mended:** 73, by the hang. Its 30 s were missed in one run, on a starved machine, and met in the other.
 - **Kept:** 1 to 9, 11 to 14, 17, 20 to 22, 27 to 29, 34 to 36, 46, 47, 49, 68 and 70.

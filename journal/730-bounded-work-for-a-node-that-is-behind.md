@@ -17,7 +17,7 @@ A second run on 300 real nodes, with 623 and the turns below, had no livelock. I
 | Flat tables | for waiting, missing and pruned events, of which the floor drops a row |
 | Names | An event that comes below the floor leaves its hash. Those above it were pulled in full for that, from peers that had pruned them |
 | Patience | A pushed event that names over a third of unknown parents waits 100 ms for them, not 10 |
-| `PullRation` | [PEERS.md](../docs/PEERS.md#a-node-that-is-behind) has the rule |
+| `PullRation` | [PEERS.md](../docs/ARCHITECTURE.md#catching-up) has the rule |
 
 `AdmissionBenchmark.measureWhileBehind`, on a crowded machine, takes 46 to 53 µs for each event and makes 2,210 pulls. In 623 it took 101 to 104 and made 43,000. The parts were not measured apart, and a first gap was still rationed then.
 

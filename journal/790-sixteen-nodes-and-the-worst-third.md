@@ -1,6 +1,6 @@
 # 790: Sixteen nodes and the worst third
 
-Every run of [the check from outside](../docs/PROMISES.md) by a model that wrote none of 700 to 782. [692](692-the-runs-from-outside-on-the-new-core.md) has the earlier ones.
+Every run of [the check from outside](../lab/README.md#the-check-from-outside) by a model that wrote none of 700 to 782. [692](692-the-runs-from-outside-on-the-new-core.md) has the earlier ones.
 The processes were real, on shared cores of a machine with 32, at a load average of 110 to 430. So none says anything of speed. No run has the later work on pushes, pulls and snapshots.
 The recorded runs had `--rate 15`, the trial `posts`, `history = 0 MB` and no archive.
 
@@ -51,7 +51,7 @@ By reading only.
 
 ## Where the promises stand
 
-By the numbers of [PROMISE-LIST.md](../docs/PROMISE-LIST.md), which gains 88 to 102. "Kept" says only that no run broke it.
+By the numbers of [PROMISE-LIST.md](../lab/PROMISES.md), which gains 88 to 102. "Kept" says only that no run broke it.
 
 - **Late, on a starved machine:** 27 in one run of four, and 73's pause in both. Nothing was lost or answered wrongly.
 - **Kept:** 1 to 9, 11 to 14, 17, 20 to 22, 28, 29, 34, 35, 45 to 47, 68, 70, 76, 77 and 101.

@@ -3,7 +3,7 @@
 This was [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) until that page was cut down to today's figures. It is kept whole, with the worse runs. Most of its commits are version 1's, or older.
 
 Unless it is marked as simulated, a figure comes from real node processes, driven through their public API, with every answer verified, and the run's record
-checked against every promise. Waits are in milliseconds, and **each figure is one run** unless it says otherwise. [WORKLOADS.md](../docs/WORKLOADS.md) says how to run a workload and read
+checked against every promise. Waits are in milliseconds, and **each figure is one run** unless it says otherwise. [WORKLOADS.md](../lab/WORKLOADS.md) says how to run a workload and read
 its report. Earlier results, with the runs that went worse, are in [journal 362](362-the-benchmarks-up-to-b8db2d5.md).
 
 Two faults of the runner touch the figures here. From `24b8204f` until it was mended, a link that `bench` had to make again after a partition or a restart could bypass its delay
@@ -49,7 +49,7 @@ A partition of 5 s at the peak, with six slow nodes and the fixed client. Nothin
 
 **Simulated,** 300 nodes, at `13053f70` (the last point just before it): `./commons sim --scenario peak --nodes 300 --rate-factor X --peak-seconds 15`. The knee is at 86,000 a second, where the median node's processor is full.
 
-![Wait against load](../docs/pictures/wait-by-load-300.svg)
+![Wait against load](pictures/wait-by-load-300.svg)
 
 With the usual peak of 30 s, 80,000 a second has 1,384 / 1,753. That rests on a corrected size of replies ([journal 413](413-twice-the-peak.md)), and **real machines do not bear it out**:
 100 of them, at `29ceb72b`, receipted only about 54,000 of 80,000 a second, with all four cores full. The test network's tunnels took 0.8 of those.
@@ -213,11 +213,11 @@ Four nodes with `--wan` on one machine, at 40,000 actions a second unless it say
 | a restart, three times | 50 GB | 6.7 to 8.2 s | |
 | an empty disk, at 1,000 a second | 25 GB | 13.4 s | 24 minutes |
 
-Since then a node [votes first](../docs/RECOVERY.md#voting-first). On two machines, at 30,000 a second, it voted 5.4 s after starting from 30 s away, and 1.7 s after a pause of 15 s ([journal 423](423-starting-and-four-nodes.md)).
+Since then a node [votes first](../docs/ARCHITECTURE.md#catching-up). On two machines, at 30,000 a second, it voted 5.4 s after starting from 30 s away, and 1.7 s after a pause of 15 s ([journal 423](423-starting-and-four-nodes.md)).
 
 ## Simulated
 
-These are not real processes. [Real waits have been longer](../docs/SIMULATOR.md#against-real-machines): by a sixth to a half on good machines, and nearly three times at p99 on busy ones.
+These are not real processes. [Real waits have been longer](../lab/README.md#the-simulator): by a sixth to a half on good machines, and nearly three times at p99 on busy ones.
 [Journal 360](360-an-honest-simulator.md) has every scenario at 300 nodes before the common beat, and [scenarios/](../scenarios) the limits that CI holds.
 
     COMMONS_JAVA_OPTIONS=-Xmx24g ./commons sim --scenario NAME --nodes 300

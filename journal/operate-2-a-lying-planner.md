@@ -6,7 +6,7 @@ Found by a review. Its twins are operate-3, operate-5, operate-7 and operate-20,
 
 **The cause.** Nothing in the agreed hash said whose offers a plan was made from, an offer that was named was not read, and a supermajority could sign without the node that knew better. Its refusal looked like a liar's.
 
-**The fix.** A step between `plan` and `sign`, with its argument in [RECOVERY.md](../docs/RECOVERY.md#rescue). The agreed hash covers the whole plan, with the salted digest of each offer. Every node that takes part *endorses* it with its node key, and
+**The fix.** A step between `plan` and `sign`, with its argument in [RECOVERY.md](../docs/ARCHITECTURE.md#why-a-rescue-is-safe). The agreed hash covers the whole plan, with the salted digest of each offer. Every node that takes part *endorses* it with its node key, and
 nobody signs a block before all have. An offer that is left out is read all the same, and a plan that it would outrun is refused. Until the first signature a plan is replaced at no cost.
 
 | Considered | Why not |

@@ -6,7 +6,7 @@ Found by a review. Its twins are [order-5](order-5-a-hoard-larger-than-the-buffe
 
 **The cause.** A node could build on more than its peers would ever take from it. They paid for the branch from its budget as a sponsor, which halves with every 35 events until a round is decided, and none could be without it.
 
-**The fix.** One rule for both ends, with its argument in [SECURITY.md](../docs/SECURITY.md#hoards). `Availability` lets a node build on one *pledge* of each creator's events, and on more only once a supermajority backs them.
+**The fix.** One rule for both ends, with its argument in [SECURITY.md](../docs/ORDER.md#withheld-events). `Availability` lets a node build on one *pledge* of each creator's events, and on more only once a supermajority backs them.
 `AncestorSync` takes just that from a peer, from the bottom up, when a round is stuck. The pulls and budgets stay as the quick way, but progress no longer depends on them, so a sponsor now has a fixed share of memory,
 and a creator stops paying for itself at two pledges that nobody has confirmed.
 

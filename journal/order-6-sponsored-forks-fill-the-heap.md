@@ -12,7 +12,7 @@ Found by a review. A twin of [order-2](order-2-a-hoard-beyond-a-sponsors-means.m
 `SponsoredForksFillTheHeapTest`, the first case, passes, and so does `AvailabilityTest.amongThreeHundredPledgesDoNotFillTheHeap`. Both compute the bytes, and do not measure them.
 
 **What is open.** A limit that keeps the heap can refuse an honest node. Each honest node may have built on a pledge of each liar's forks, and each liar can claim as much.
-By the table in [SECURITY.md](../docs/SECURITY.md#hoards) 16 liars of 300 can so fill the room, and 19 of 100. Up to 40 seats a third cannot. It was three of 300, and any roster of over 31.
+By the table in [SECURITY.md](../docs/ORDER.md#withheld-events) 16 liars of 300 can so fill the room, and 19 of 100. Up to 40 seats a third cannot. It was three of 300, and any roster of over 31.
 `AvailabilityTest.andLeaveRoomForTheNextHonestPeer` shows a full room at one node, and is expected to fail. Nobody has done it to a whole network.
 
 **What was narrowed.** The room is three eighths of the heap, if that is more than 1.5 GiB, so larger heaps end such a stall (`aRestartWithALargerHeapMakesThatRoom`). Then:

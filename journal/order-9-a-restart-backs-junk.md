@@ -10,7 +10,7 @@ So restarts in a stall voided the bound on memory, at any size. It was not shown
 **The fix.** They are `Note`s in the event log, trimmed with their events' rounds. A node says that it backs or pledges an event only once the note is on disk.
 
 With it, a pledge now counts the names of an event's parents, at both ends and whatever the floor. Before, a hoard with old parents cost the builder nothing for them, and a taker with a higher floor up to seven times the pledge,
-so that the table in [SECURITY.md](../docs/SECURITY.md#hoards) was too low even at 31 seats. That was found by reading, while working the table out again.
+so that the table in [SECURITY.md](../docs/ORDER.md#withheld-events) was too low even at 31 seats. That was found by reading, while working the table out again.
 
 **Tests.** `AvailabilityTest.aRestartDoesNotMakeANodeBackJunk`, which is the first case, the five after it, and `parentsCountInAPledgeWhateverTheFloor`; `EventLogTest.aNoteIsKeptForAsLongAsItsEventsRound`.
 The mutants `backing-forgotten` and `accounts-begun-anew`. `RivalHoardsTest` cuts the power in such a stall.

@@ -7,7 +7,7 @@ The other honest nodes sign that. A liar has endorsed both plans and signs neith
 
 **The cause.** A node that has signed a restart signs no other, which is what leaves one history. The second plan's nodes could not know that the one that they left out had signed, and nothing bound them to the first.
 
-**The fix.** A step `lock` between `endorse` and `sign`, with its argument in [RECOVERY.md](../docs/RECOVERY.md#rescue). Nobody signs until all of a plan's nodes have locked it, and a locked node endorses no other restart
+**The fix.** A step `lock` between `endorse` and `sign`, with its argument in [RECOVERY.md](../docs/ARCHITECTURE.md#why-a-rescue-is-safe). Nobody signs until all of a plan's nodes have locked it, and a locked node endorses no other restart
 until more of those nodes than can be lying have endorsed another in a later plan.
 
 | Considered | Why not |

@@ -22,7 +22,7 @@ const REPOSITORY = fileURLToPath(new URL('../..', import.meta.url));
 const [STARTING_SECONDS, WARMING_SECONDS, STEADY_SECONDS, RETURNING_SECONDS] = [40, 20, 40, 120];
 const [AWAY, PAUSE_MILLIS, CARRIED_SHARE] = [3, 200, 0.95];
 const TARGET_MILLIS = { steady: 2_000, away: 5_000 };
-/** The most that a node replays: docs/RECOVERY.md. */
+/** The most that a node replays: see replica.sync. */
 const REPLAYED_ACTIONS = 2_500_000;
 /** Above all that the load uses. */
 const FIRST_NUMBER = 1_000_000;

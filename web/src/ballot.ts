@@ -1,4 +1,4 @@
-/** What the votes on an account add up to (ACCESS.md). The ledger decides; this is for forecasts. */
+/** What the votes on an account add up to (docs/MEMBERS.md). The ledger decides; this is for forecasts. */
 import {
   type Access,
   carrying,

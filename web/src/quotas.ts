@@ -1,4 +1,4 @@
-/** What a co-op and its accounts may consume, and have consumed (PROTOCOL.md, section 6; QUOTAS.md). */
+/** What a co-op and its accounts may consume, and have consumed (PROTOCOL.md, section 6; docs/OPERATING.md). */
 import { TreeRoot } from "./tree.ts";
 import { choice, type Decoded, flag, record, trailing, varint } from "./wire.ts";
 

@@ -1,4 +1,4 @@
-/** Whether the ledger would take a key's vote or change of keys, and with what result (ACCESS.md). */
+/** Whether the ledger would take a key's vote or change of keys, and with what result (docs/MEMBERS.md). */
 import {
   type Access,
   Board,

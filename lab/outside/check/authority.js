@@ -1,4 +1,4 @@
-// Who may spend, as docs/ACCESS.md promises it. It knows less than the model and shares no rule with it: only what must have happened first.
+// Who may spend, as docs/MEMBERS.md promises it. It knows less than the model and shares no rule with it: only what must have happened first.
 import { folded, monthOf, openMonths } from './names.js';
 
 const DONE = 0;

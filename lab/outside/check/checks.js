@@ -1,4 +1,4 @@
-// One generator for each row of docs/PROMISES.md. It yields whatever in a History breaks that promise.
+// One generator for each part of the promises in docs/GUARANTEES.md. It yields whatever in a History breaks that promise.
 import { isDeepStrictEqual } from 'node:util';
 import { isSignedBy, paymentId } from '../protocol/actions.js';
 import { BATCH_ROWS, isUsed } from '../protocol/proofs.js';
@@ -13,7 +13,7 @@ import { overpayments, repeats } from './once.js';
 const REFUSALS = ['malformed', 'too-large', 'wrong-network', 'bad-signature', 'wrong-key', 'too-many', 'frozen', 'over-quota', 'overloaded', 'not-ready', 'not-sent'];
 const ACCUSATIONS = ['malformed', 'too-large', 'wrong-network', 'bad-signature'];
 
-/** An account's smallest quota, that for failures: docs/QUOTAS.md. The rules allow an overdraft of as much again. */
+/** An account's smallest quota, that for failures: docs/OPERATING.md. The rules allow an overdraft of as much again. */
 const FAILURES = { bytes: 2 ** 20, refillPerMilli: 2 ** 15 / 3_600_000 };
 /** The ledger refills by whole seconds and whole bytes. */
 const ROUNDING_BYTES = 256;

@@ -1,4 +1,4 @@
-// Invoices, months of rent and refunds, as docs/MONEY.md and docs/PROTOCOL.md, "Claims", give them.
+// Invoices, months of rent and refunds, as docs/MEMBERS.md and docs/PROTOCOL.md, "Claims", give them.
 import { fromHex, sha256 } from '../protocol/encoding.js';
 import { folded, openMonths } from './names.js';
 

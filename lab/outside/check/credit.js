@@ -1,4 +1,4 @@
-// Mutual credit as docs/MONEY.md gives it. A co-op is known here by its first operator's account, which has its seat's number.
+// Mutual credit as docs/MEMBERS.md gives it. A co-op is known here by its first operator's account, which has its seat's number.
 export const CREDIT_VERDICTS = { 120: 'over ceiling' };
 
 export class Credit {

@@ -1,4 +1,4 @@
-// Names and months: docs/PROTOCOL.md, "Names", and docs/ACCESS.md, "Mandates".
+// Names and months: docs/PROTOCOL.md, "Names", and docs/MEMBERS.md, "Rent".
 const HOUR = 3_600_000;
 
 /** The recorder writes names in plain Latin letters only. */

@@ -1,4 +1,4 @@
-// What has a name is done once: docs/PROTOCOL.md, section 3, and docs/ACCESS.md, "Mandates". This shares no rule with the model.
+// What has a name is done once: docs/PROTOCOL.md, section 3, and docs/MEMBERS.md, "Rent". This shares no rule with the model.
 import { codeIn } from './claims.js';
 import { folded, monthOf, openMonths } from './names.js';
 

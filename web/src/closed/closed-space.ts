@@ -29,7 +29,7 @@ export interface Opened {
 
 type Ask = { readonly asker: Holder; readonly epochs: Set<bigint> };
 
-/** One device's part in a closed space (CLOSED-SPACES.md). */
+/** One device's part in a closed space (docs/PROTOCOL.md). */
 export class ClosedSpace {
   readonly #view: SpaceView;
   readonly #envelopes: Envelopes;

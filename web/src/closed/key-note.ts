@@ -1,4 +1,4 @@
-/** The text of a post that carries keys (CLOSED-SPACES.md). Any member can send one, so none is believed for being on the ledger. */
+/** The text of a post that carries keys (docs/PROTOCOL.md). Any member can send one, so none is believed for being on the ledger. */
 import { Key, Signature } from "../crypto.ts";
 import { bytes, type Decoded, equal, fixed, list, record, union, varint } from "../wire.ts";
 import { OVERHEAD_BYTES } from "./hpke.ts";

@@ -1,4 +1,4 @@
-/** Reads a sheet from CSV or .xlsx as people save them (docs/SHEETS.md), as the command's `SheetReader` does. */
+/** Reads a sheet from CSV or .xlsx as people save them (docs/MEMBERS.md), as the command's `SheetReader` does. */
 import { type DecimalMark, markShownBy, type Unit } from "../unit.ts";
 import { demand, storedAmount, textIn, writtenAmount } from "./cells.ts";
 import {

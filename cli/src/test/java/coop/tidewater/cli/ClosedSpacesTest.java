@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** docs/CLOSED-SPACES.md, on nodes that show everything to anybody, as a lying one would. */
+/** Closed spaces, on nodes that show everything to anybody, as a lying one would. */
 @Timeout(300)
 class ClosedSpacesTest {
     private SmallNetwork network;

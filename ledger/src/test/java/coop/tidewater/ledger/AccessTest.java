@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The stories of docs/ACCESS.md. */
+/** The stories of docs/MEMBERS.md. */
 class AccessTest {
     private static final long OWNER = 4;
     private static final long LANDLORD = 9;

@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** ACCESS.md: "When a trustee changes keys". */
+/** What the package protocol.access says of a trustee's keys. */
 class TrusteesKeysTest {
     private static final long WARD = 4;
     private static final Duration DELAY = Duration.ofDays(3);

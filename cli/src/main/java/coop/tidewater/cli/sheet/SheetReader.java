@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
 
 /**
- * Reads every kind of sheet, from CSV or .xlsx as people save them (docs/SHEETS.md). It finds the header, and {@link SheetBody}
+ * Reads every kind of sheet, from CSV or .xlsx as people save them (docs/MEMBERS.md). It finds the header, and {@link SheetBody}
  * judges the rows below it. web/src/sheet/ is its twin, and the cases in web/test/sheets/ hold the two to the same results.
  *
  * @param consequence begins the error, if anything is wrong

@@ -1,5 +1,5 @@
 /**
- * Closed spaces, whose posts only their members can read (docs/CLOSED-SPACES.md). {@code web/src/closed} is the same in TypeScript.
+ * Closed spaces, whose posts only their members can read (docs/PROTOCOL.md). {@code web/src/closed} is the same in TypeScript.
  *
  * <pre>
  * ClosedSpace   what a member does: post, read, and keep the keys in order

@@ -1,5 +1,5 @@
 /**
- * Real nodes under a workload's load and faults; docs/WORKLOADS.md says how to run it. Start at {@link BenchCommand}.
+ * Real nodes under a workload's load and faults; lab/WORKLOADS.md says how to run it. Start at {@link BenchCommand}.
  *
  * <pre>
  * What to run     BenchPlan, PlanOptions, NodeOptions, Founder, Output

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Founds a network whose co-ops have all spent their memory budgets, in the ways that cost a node most (docs/QUOTAS.md).
+ * Founds a network whose co-ops have all spent their memory budgets, in the ways that cost a node most (docs/OPERATING.md).
  * For the processor, the busiest accounts have nearly all the roles that they may. For the heap, the rest is spent on
  * accounts, and every account has as many far-flung numbers as it can hold without being charged for a page.
  */

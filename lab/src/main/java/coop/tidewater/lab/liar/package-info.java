@@ -1,5 +1,5 @@
 /**
- * The lies of docs/SECURITY.md, for the simulator and for real processes alike. Start at {@link Middleman}.
+ * The lies that nodes can tell, for the simulator and for real processes alike. Start at {@link Middleman}.
  *
  * <pre>
  * A liar's means   Middleman, Insider, Impostor, Ghostwriter, Stash

@@ -11,7 +11,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A run's result, field for field as it is written in JSON. docs/WORKLOADS.md explains each. */
+/** A run's result, field for field as it is written in JSON. lab/WORKLOADS.md explains each. */
 public record Report(
         String workload,
         int nodes,

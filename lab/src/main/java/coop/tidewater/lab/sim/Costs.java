@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * How long a node's work takes on the reference processor, in microseconds. Each figure is a real thread's processor
- * time over the number of things that it did; docs/SIMULATOR.md says how to measure them again.
+ * time over the number of things that it did; lab/README.md says how to measure them again.
  *
  * @param syncMicros the mean; each sync takes from half of this to one and a half times
  * @param applyMicrosPerItem on the one thread that applies blocks

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads scenarios/NAME.txt. docs/SIMULATOR.md has the words. */
+/** Reads scenarios/NAME.txt. lab/README.md has the words. */
 final class ScenarioReader {
     private static final String SUFFIX = ".txt";
 

@@ -1,5 +1,5 @@
 /**
- * The nodes' own code in simulated time; docs/SIMULATOR.md says what is modelled. Start at {@link Simulation}.
+ * The nodes' own code in simulated time; lab/README.md says what is modelled. Start at {@link Simulation}.
  *
  * <pre>
  * What to run    SimCommand, SimOptions, Plan, Membership, SimFault, Leave

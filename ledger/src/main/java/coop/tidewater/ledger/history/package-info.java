@@ -1,5 +1,5 @@
 /**
- * A period of history as stripes, and a seat's shards of them on its disk (docs/HISTORY.md).
+ * A period of history as stripes, and a seat's shards of them on its disk (docs/ARCHITECTURE.md).
  *
  * <pre>
  * What      Contents, whose hash the seats agree on: a ShardPlacement, and a Section of each kind, with its stripes' roots and its index

@@ -13,7 +13,7 @@ import coop.tidewater.protocol.state.Account;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Making and ending claims (docs/MONEY.md). None of it moves a credit: {@link PaymentRules} pays them. */
+/** Making and ending claims (docs/MEMBERS.md). None of it moves a credit: {@link PaymentRules} pays them. */
 final class ClaimRules {
     /** From one creditor to one debtor. */
     static final int MAX_OFFERS = 64;

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Mutual credit (docs/MONEY.md). A payment into debt creates nothing: the balances still add up to the supply. The positive ones add up to no
+ * Mutual credit (docs/MEMBERS.md). A payment into debt creates nothing: the balances still add up to the supply. The positive ones add up to no
  * more than the supply and all that the co-ops back, and that sum is kept within 63 bits, so no payment overflows.
  */
 final class CreditRules {

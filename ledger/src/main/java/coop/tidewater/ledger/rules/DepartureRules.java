@@ -15,7 +15,7 @@ import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /**
- * Moving an account to another co-op, and closing it (docs/MONEY.md). Neither moves a credit, ends a claim, or changes who may act for the
+ * Moving an account to another co-op, and closing it (docs/MEMBERS.md). Neither moves a credit, ends a claim, or changes who may act for the
  * account or for its wards. So a thief gains nothing by them, and a move undoes either.
  */
 final class DepartureRules {

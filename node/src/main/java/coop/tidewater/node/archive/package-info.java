@@ -1,5 +1,5 @@
 /**
- * Archives (docs/ARCHIVES.md).
+ * Archives (docs/OPERATING.md).
  *
  * <pre>
  *   nodes --&gt; Archiver --&gt; Curator  --&gt; FolderStore or S3Store --&gt; ArchiveServer --&gt; HttpArchive --&gt; ListedArchives, ArchiveWatch
@@ -7,7 +7,7 @@
  *             attests      fetches anew
  * </pre>
  *
- * The archiver's {@link Bookkeeper} writes the statements' lines (docs/STATEMENTS.md).
+ * The archiver's {@link Bookkeeper} writes the statements' lines (docs/PROTOCOL.md).
  * {@link CheckedArchive} reads an archive, trusting only the network's id, for the {@link Curator} and the {@link ArchiveAudit}.
  */
 package coop.tidewater.node.archive;

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A search of every rescue of four nodes with up to three plans, under the rules of docs/RECOVERY.md. It shares no code with {@link Rescue}.
+ * A search of every rescue of four nodes with up to three plans, under the rules in the comment on its package. It shares no code with {@link Rescue}.
  *
  * <p>The liar makes the plans, owns the folder, and endorses, locks and signs whatever does harm. At some point two honest nodes may run
  * with it and give out a receipt, after which one of them loses its disk. A node may offer at any time, so all that is left of offers is that it endorses plans

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** Counts the votes on one account's access (docs/ACCESS.md). It knows nothing of other records. */
+/** Counts the votes on one account's access (see package-info.java). It knows nothing of other records. */
 final class Ballot {
     /** As if every key that is still held gave its support. */
     static final Ballot WITHOUT_DOUBT = new Ballot(_ -> true);

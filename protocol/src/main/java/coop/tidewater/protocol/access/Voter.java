@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * One key of an account, and what would come of its votes and changes of keys (docs/ACCESS.md). The ledger decides by this, and a
+ * One key of an account, and what would come of its votes and changes of keys (see package-info.java). The ledger decides by this, and a
  * client {@linkplain Forecast forecasts} by it.
  */
 public record Voter(Electorate electorate, long signer, PublicKey key) {

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * @param fields reads what follows the tag
  */
 public record Kind(int tag, Function<Decoder, Operation> fields, Funding funding, Retry retry, Creates creates) {
-    /** The quotas that it counts against, and what it falls back on when they are spent (docs/QUOTAS.md). */
+    /** The quotas that it counts against, and what it falls back on when they are spent (docs/OPERATING.md). */
     public enum Funding {
         /** A few still pass, from the reserve, if others have spent the co-op's quotas. */
         PAYMENT(Quota.BUSINESS, Quota.HISTORY),

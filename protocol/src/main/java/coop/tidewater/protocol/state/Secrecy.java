@@ -5,7 +5,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
 /**
- * All that the ledger knows of a closed space's keys (docs/CLOSED-SPACES.md).
+ * All that the ledger knows of a closed space's keys (docs/PROTOCOL.md).
  *
  * @param showsPast whether members give a newcomer the keys of earlier posts
  * @param turn rises with each change of members and each new key epoch. Whatever was sealed for another turn is refused

@@ -18,7 +18,7 @@ final class Vectors {
                 .resolve(name);
         if (!Files.exists(file)) {
             String why = "SKIPPED: there are no vectors at "
-                    + file.toAbsolutePath().normalize() + ". See 'Test vectors' in README.md.";
+                    + file.toAbsolutePath().normalize() + ". See 'Test vectors' in lab/README.md.";
             System.err.println(why);
             abort(why);
         }

@@ -1,5 +1,5 @@
 /**
- * Keeps this seat's shards as the certified state wants them (docs/HISTORY.md). It runs beside the replica, since it reads and writes a store.
+ * Keeps this seat's shards as the certified state wants them (docs/ARCHITECTURE.md). It runs beside the replica, since it reads and writes a store.
  *
  * <pre>
  * Reconciler     what is wanted and not held, and what to say

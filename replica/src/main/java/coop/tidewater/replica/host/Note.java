@@ -6,7 +6,7 @@ import coop.tidewater.protocol.wire.Encoder;
 
 /**
  * What a node must remember about an event, and could not work out again from the graph. Notes go into the event log, and
- * are trimmed with it. They are written only about forks and hoards. SECURITY.md has the words.
+ * are trimmed with it. They are written only about forks and hoards. docs/ORDER.md has the words.
  *
  * @param account who was charged, where the kind does not say
  * @param bytes how much was charged

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Keys, votes and mandates (docs/ACCESS.md). An account answers for the memory of its own access, whoever votes on it. */
+/** Keys, votes and mandates (docs/MEMBERS.md). An account answers for the memory of its own access, whoever votes on it. */
 final class AccessRules {
     private final Records records;
     private final Meter meter;

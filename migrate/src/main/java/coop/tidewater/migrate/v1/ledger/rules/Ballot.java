@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Counts the votes on one account's access (docs/ACCESS.md). It knows nothing of other records. */
+/** Counts the votes on one account's access (docs/MEMBERS.md). It knows nothing of other records. */
 final class Ballot {
     private final Set<Integer> former;
     private final Predicate<Access.Vote> counts;
