@@ -4,7 +4,7 @@ Two known faults, both beyond the fault bound, and a third found beside them. Ea
 
 ## Pruning deleted the last copy
 
-[700](700-pruning-overtook-the-repair.md) paused pruning while shards were lacking. But opening a ledger pruned at once, in a rescue too, and the pause ended silently after an hour.
+[700](700-pruning-overtook-the-repair-of-shards.md) paused pruning while shards were lacking. But opening a ledger pruned at once, in a rescue too, and the pause ended silently after an hour.
 With four whole copies and no shard, a restart lost every released block.
 
 | Option | |

@@ -5,7 +5,7 @@
 At `836434b9` the README and `docs/` had 70,185 words in 25 files, and all Markdown outside the journal had 74,241 (by `wc -w`, which counts a table's bars as
 words). Each feature had added a page, and each mend a sentence or a row. To keep pages short, sentences had been compressed until only their author could read
 them, as in "hubs' repeats weigh a thirty-second of first copies". A member who wanted to pay a rent had to read ACCESS, MONEY and OPERATING. A release
-shipped the pages with dozens of links into a journal and sources that it does not hold.
+shipped the pages with 76 links into a journal and sources that it does not hold.
 
 ## The options
 
@@ -18,6 +18,8 @@ shipped the pages with dozens of links into a journal and sources that it does n
 
 Some seventy classes' comments were read against the old pages first. Most of FAIRNESS, PEERS, RECOVERY, QUOTAS and SECURITY's tables only repeated those
 comments and the constants beside them. What the code did not say went into package comments.
+
+The README and `docs/` now have 25,500 words in 9 files, and all Markdown outside the journal has 35,100. Package comments gained 2,600.
 
 ## Where things went
 
