@@ -1,13 +1,18 @@
 package coop.tidewater.node;
 
 import coop.tidewater.ledger.Receipts;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** A node's peers and clients. Any thread may call it. */
 public interface Connections extends AutoCloseable {
+    /** Only for speed. The node has read these from its log. */
+    default void warmUpFor(List<Event> logged) {}
+
     /** The node's ledger is open. */
     void open() throws IOException;
 

@@ -120,10 +120,19 @@ public final class Node implements AutoCloseable {
         data.remove(DataFolder.RescueFile.NOTES);
         data.clearScratch(); // An audit or a rescue that was killed has left texts there, which may be erased.
         LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
-        Recovery recovery = Recovery.of(data, lastSigned, network, isRestored, platform);
+        Platform.DiskTask<Recovery> reading = platform.begin("log-reader", () -> {
+            Recovery found = Recovery.of(data, lastSigned, network, isRestored, platform);
+            stopwatch.endBeside("event log");
+            connections.warmUpFor(found.events());
+            return found;
+        });
+        AutoCloseable unfinished = keep(() -> reading.get().disk().close());
+        Ledger ledger = keep(Recovery.openLedger(config, genesis, data, platform));
+        stopwatch.lap("ledger");
+        parts.remove(unfinished); // It would hold on to the logged events.
+        Recovery recovery = reading.get();
         keep(recovery.disk());
         stopwatch.lap("event log");
-        Ledger ledger = keep(Recovery.openLedger(config, genesis, data, platform));
         BlockHeader certified = ledger.head().header();
         Roster roster = ledger.head().nextRoster();
         keep(threads);
@@ -131,7 +140,6 @@ public final class Node implements AutoCloseable {
         if (!versions.admits(roster)) {
             throw new SetupException(threads.haltReason().orElseThrow());
         }
-        stopwatch.lap("ledger");
         var addresses = new PeerAddresses(ledger);
         opened = new Opened(data, keys, ledger, addresses);
         var history = new HistoryKeeper(

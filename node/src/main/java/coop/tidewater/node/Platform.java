@@ -7,6 +7,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Signer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +38,17 @@ public interface Platform {
 
     /** It drops what it is given after it is closed. A humble one gets only the processor time that the node's other threads leave. */
     ExecutorService pool(String name, int threads, boolean isHumble);
+
+    /** Something that reads the disk. */
+    interface DiskTask<T> {
+        T get() throws IOException;
+    }
+
+    /** Begins the task, on another thread if it has any. What it gives waits for the task's end, and returns or throws what that did. */
+    default <T> DiskTask<T> begin(String name, DiskTask<T> task) throws IOException {
+        T result = task.get();
+        return () -> result;
+    }
 
     /** Batches are gathered and timed by the machine's own clock. */
     default Ed25519Verifier newVerifier() {

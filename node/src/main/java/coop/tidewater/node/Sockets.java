@@ -14,6 +14,7 @@ import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.node.rescue.GivenUpSweeper;
 import coop.tidewater.node.rescue.LockSweeper;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.wire.Message;
@@ -21,6 +22,7 @@ import coop.tidewater.verifier.VectorUnit;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,7 +30,7 @@ import java.util.concurrent.Executor;
 /** A real node's links to its peers and its API, with the metrics and the chores that run beside them. */
 final class Sockets implements Connections {
     private final Node node;
-    private final Warmup warmup = Warmup.begin();
+    private final Warmup warmup = new Warmup();
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final CompletableFuture<Mesh> links = new CompletableFuture<>();
     private final CompletableFuture<ApiServer> clients = new CompletableFuture<>();
@@ -39,8 +41,13 @@ final class Sockets implements Connections {
     }
 
     @Override
+    public void warmUpFor(List<Event> logged) {
+        warmup.suit(logged);
+    }
+
+    @Override
     public void open() throws IOException {
-        warmup.await();
+        warmup.awaitLibraries();
         Node.Opened opened = node.opened();
         NodeConfig config = node.config();
         Threads threads = node.threads();
@@ -78,6 +85,7 @@ final class Sockets implements Connections {
 
     @Override
     public void dial() {
+        mesh().hurryFirstHandshakes(Runtime.getRuntime().availableProcessors());
         mesh().start();
     }
 
@@ -108,6 +116,7 @@ final class Sockets implements Connections {
                 .forEach(sweeper::also);
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
         loop.start(running.replica(), node::readableHeight, mesh()::flush);
+        warmup.nodeHasOpened();
     }
 
     /** The replica's thread waits for its inputs by itself. */

@@ -10,6 +10,7 @@ final class Stopwatch {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
     private final StringJoiner laps = new StringJoiner(", ");
+    private final StringJoiner besides = new StringJoiner("");
     private long lapMillis;
 
     /** The replica's thread alone uses this. */
@@ -21,8 +22,14 @@ final class Stopwatch {
         lapMillis = nowMillis;
     }
 
+    /** For work on another thread, which is awaited before the report. A lap of its name has only that wait. */
+    void endBeside(String name) {
+        besides.add("; the " + name + " was read by "
+                + ManagementFactory.getRuntimeMXBean().getUptime());
+    }
+
     void report() {
-        LOG.log(System.Logger.Level.INFO, "started, " + lapMillis + " ms after its process: " + laps);
+        LOG.log(System.Logger.Level.INFO, "started, " + lapMillis + " ms after its process: " + laps + besides);
     }
 
     void signed(Event own) {

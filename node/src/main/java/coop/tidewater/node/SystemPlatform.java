@@ -9,10 +9,12 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.verifier.BatchVerifier;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -53,6 +55,22 @@ record SystemPlatform(Clock clock) implements Platform {
                     work.run();
                 }),
                 new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    @Override
+    public <T> DiskTask<T> begin(String name, DiskTask<T> task) {
+        var outcome = new CompletableFuture<DiskTask<T>>();
+        Thread.ofPlatform().name(name).daemon().start(() -> {
+            try {
+                T result = task.get();
+                outcome.complete(() -> result);
+            } catch (IOException | RuntimeException | Error failure) {
+                outcome.complete(() -> {
+                    throw failure;
+                });
+            }
+        });
+        return () -> outcome.join().get();
     }
 
     @Override

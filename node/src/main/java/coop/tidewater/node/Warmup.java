@@ -4,25 +4,29 @@ import static java.lang.System.Logger.Level.INFO;
 
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.verifier.VectorUnit;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Loads the libraries for signatures, TLS and sockets while a starting node reads its disk, and has the busiest paths compiled while it
- * waits for its peers. It uses keys of its own and keeps nothing, so it changes only how long things take.
+ * Readies a new process for load: it loads the libraries, tests the vectors, has the busiest paths compiled and touches the heap. It uses
+ * keys of its own and keeps nothing, so it changes only how long things take.
  */
-record Warmup(CompletableFuture<Void> loading) {
+final class Warmup {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
     /** A node with less is one of many on its machine, and compiles only what its load asks for. */
     private static final long HEAP_BYTES_FOR_A_PEAK = 1L << 30;
 
-    private static final AtomicBoolean HAS_REHEARSED = new AtomicBoolean();
+    /** A log holds the last few seconds. One with this many actions is of a node that was stopped under load. */
+    private static final int BUSY_LOG_ACTIONS = 10_000;
 
-    static Warmup begin() {
-        return new Warmup(CompletableFuture.runAsync(Warmup::load, Warmup::inTheBackground));
-    }
+    private static final AtomicBoolean IS_PROCESS_WARM = new AtomicBoolean();
+
+    private final CompletableFuture<Void> loading = CompletableFuture.runAsync(Warmup::load, Warmup::inTheBackground);
+    private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
     private static void inTheBackground(Runnable work) {
         Thread.ofPlatform().name("warmup").daemon().start(work);
@@ -32,14 +36,33 @@ record Warmup(CompletableFuture<Void> loading) {
         SigningKey key = SigningKey.generate();
         var _ = key.sign(new byte[0]);
         Mesh.loadLibraries(key);
-        if (Runtime.getRuntime().maxMemory() >= HEAP_BYTES_FOR_A_PEAK && !HAS_REHEARSED.getAndSet(true)) {
-            VectorUnit.OF_THIS_PROCESS.test().thenAccept(outcome -> LOG.log(INFO, outcome));
-            inTheBackground(Rehearsal::run);
+    }
+
+    /**
+     * A node that was stopped under load falls further behind with every moment. It keeps its cores for opening, and needs no rehearsal,
+     * since catching up is one. Any other node does it all at once, to be ready for the first load.
+     */
+    void suit(List<Event> logged) {
+        if (Runtime.getRuntime().maxMemory() < HEAP_BYTES_FOR_A_PEAK || IS_PROCESS_WARM.getAndSet(true)) {
+            return;
         }
+        boolean isInAHurry =
+                logged.stream().mapToLong(event -> event.payload().count()).sum() >= BUSY_LOG_ACTIONS;
+        var _ = (isInAHurry ? opening : loading).thenRun(() -> {
+            VectorUnit.OF_THIS_PROCESS.test().thenAccept(outcome -> LOG.log(INFO, outcome));
+            inTheBackground(() -> HeapToucher.ofThisProcess().ifPresent(heap -> heap.touch(opening::isDone)));
+            if (!isInAHurry) {
+                inTheBackground(Rehearsal::run);
+            }
+        });
     }
 
     /** After it no other thread is initialising those libraries. */
-    void await() {
+    void awaitLibraries() {
         loading.join();
+    }
+
+    void nodeHasOpened() {
+        opening.complete(null);
     }
 }

@@ -141,9 +141,6 @@ public record NodeFolder(Path path) {
         options.add("-Xms" + heapMegabytes + "m");
         options.add("-Xmn" + heapMegabytes / HEAP_PER_YOUNG + "m");
         options.add("-XX:MaxTenuringThreshold=0");
-        // A virtual machine is slow to hand out fresh memory, and a collection that needs some stops the node
-        // meanwhile.
-        options.add("-XX:+AlwaysPreTouch");
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }

@@ -1,11 +1,15 @@
 package coop.tidewater.node.net;
 
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_UNWRAP;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
+
 import coop.tidewater.protocol.crypto.KeyFormats;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
@@ -22,6 +26,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -74,6 +79,38 @@ final class PinnedTls {
         parameters.setNamedGroups(KEY_EXCHANGES);
         engine.setSSLParameters(parameters);
         return engine;
+    }
+
+    /** In memory, to load all that a handshake needs. */
+    void shakeHandsWithItself() {
+        SSLEngine caller = newEngine(true);
+        SSLEngine called = newEngine(false);
+        var there = ByteBuffer.allocate(2 * caller.getSession().getPacketBufferSize());
+        var back = ByteBuffer.allocate(there.capacity());
+        try {
+            caller.beginHandshake();
+            called.beginHandshake();
+            for (int flight = 0; flight < 2; flight++) {
+                answer(caller, back, there);
+                answer(called, there, back);
+            }
+            var _ = called.getSession().getPeerCertificates();
+        } catch (SSLException e) {
+            throw new IllegalStateException("this JDK has no TLS with Ed25519", e);
+        }
+    }
+
+    private static void answer(SSLEngine engine, ByteBuffer heard, ByteBuffer said) throws SSLException {
+        heard.flip();
+        while (engine.getHandshakeStatus() != NOT_HANDSHAKING
+                && (engine.getHandshakeStatus() != NEED_UNWRAP || heard.hasRemaining())) {
+            switch (engine.getHandshakeStatus()) {
+                case NEED_TASK -> engine.getDelegatedTask().run();
+                case NEED_WRAP -> engine.wrap(ByteBuffer.allocate(0), said);
+                default -> engine.unwrap(heard, ByteBuffer.allocate(heard.capacity()));
+            }
+        }
+        heard.compact();
     }
 
     static PublicKey keyIn(Certificate certificate) throws CertificateException {

@@ -30,7 +30,10 @@ public final class CompactEvent implements Message {
     private final EventRef ref;
     private final SignedHeader signed;
     private final long[] parentSlots;
+
+    /** Of no use in a whole one, which has zeros. */
     private final Hash fingerprint;
+
     private final Payload payload;
     private final boolean isWhole;
 
@@ -67,7 +70,7 @@ public final class CompactEvent implements Message {
 
     private static CompactEvent of(Event event, boolean isWhole) {
         long[] slots = Event.slotsOf(event.parents());
-        Hash fingerprint = Event.fingerprintOf(event.parents());
+        Hash fingerprint = isWhole ? Hash.ZERO : Event.fingerprintOf(event.parents());
         return new CompactEvent(event.ref(), event.signedHeader(), slots, fingerprint, event.payload(), isWhole, event);
     }
 
