@@ -99,6 +99,7 @@ export function isInEffect(motion: Motion, access: Access): boolean {
       return mandateCalled(access, nameOf(motion.mandate)) !== undefined && !isOpen(motion, access);
     case "pay":
     case "claim":
+    case "bylaws":
     case "lapse":
       return false;
     case "cancel":

@@ -1,10 +1,11 @@
 /** What members sign, and what can come of it (PROTOCOL.md, section 3). */
 
-import { Destination, Motion } from "./access.ts";
+import { Bylaws, Destination, Motion } from "./access.ts";
 import { MAX_SEATS, Seat } from "./blocks.ts";
 import { ClaimChange } from "./claims.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
+import { Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
 import { Budget, Quota } from "./quotas.ts";
 import { Row } from "./row.ts";
 import { Name, RunId } from "./run-id.ts";
@@ -188,6 +189,13 @@ const WireOperation = union({
   payFrom: [60, { treasury: varint, recipient: varint, amount, reference: Reference, made: varint, left: varint }],
   changeClaim: [100, { account: varint, change: ClaimChange }],
   depart: [101, { account: varint, coop: Destination }],
+  drawRoll: [120, { space: varint, roll: optional(varint), accounts: RollPart, isLast: flag }],
+  openPoll: [121, { space: varint, roll: varint, question: PollQuestion, quorum: varint, closes: varint }],
+  castBallot: [122, { space: varint, poll: varint, roll: varint, choices: Choices }],
+  callElection: [123, { space: varint, roll: varint, slate: Slate }],
+  seatBoard: [124, { space: varint, poll: varint, slate: Slate }],
+  clearPoll: [125, { space: varint, number: varint }],
+  adoptBylaws: [126, { treasury: varint, bylaws: optional(Bylaws) }],
   expel: [34, { space: varint, member: varint, bans: flag }],
 });
 type WireOperation = Decoded<typeof WireOperation>;
@@ -343,9 +351,21 @@ const CLAIM_VERDICTS = [
   "in debt",
   "account closed",
 ] as const;
+const POLL_VERDICTS = [
+  "no such roll",
+  "no such poll",
+  "not on roll",
+  "already voted",
+  "poll closed",
+  "unfit poll",
+  "no bylaws",
+  "not elected",
+  "still kept",
+] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =
   | (typeof FIRST_VERDICTS | typeof CLAIM_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number]
+  | (typeof POLL_VERDICTS)[number]
   | "approved"
   | "over ceiling";
 
@@ -355,6 +375,7 @@ for (const [index, verdict] of MEMBERS_VERDICTS.entries()) VERDICTS[50 + index] 
 VERDICTS[70] = "approved";
 for (const [index, verdict] of CLAIM_VERDICTS.entries()) VERDICTS[100 + index] = verdict;
 VERDICTS[120] = "over ceiling";
+for (const [index, verdict] of POLL_VERDICTS.entries()) VERDICTS[83 + index] = verdict;
 for (const [index, verdict] of PRIVACY_VERDICTS.entries()) VERDICTS[80 + index] = verdict;
 
 const DONE_BUT_FOR_ROWS = 0x80;

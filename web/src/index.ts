@@ -3,6 +3,7 @@ export {
   accessOf,
   approvalOf,
   type Board,
+  type Bylaws,
   confirmed,
   empowers,
   firstKey,
@@ -97,6 +98,7 @@ export {
   unpaidRows,
 } from "./pay-run.ts";
 export { foldName, isSameName } from "./payment-name.ts";
+export { isWon, type Poll, PollQuestion, type Roll, type Slate } from "./polls.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export type { Paid } from "./receipt-book.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
@@ -116,6 +118,7 @@ export { type RequestStatus, requestStatus } from "./requests.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export { type Dialect, type RegisterSheet, registerOfSheet, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";
+export { ballotsOf, clearPoll, drawRoll, Refused, votersOf } from "./space-polls.ts";
 export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";
 export type { Account, AccountCard, Governance, Space, WholePost } from "./state.ts";
 export { type CreditLine, spendable } from "./state.ts";
@@ -133,6 +136,7 @@ export {
   statement,
 } from "./statement.ts";
 export { type CheckedStatement, checkStatementProof, isStatementProof, statementProof } from "./statement-proof.ts";
+export { type CheckedTally, checkTallyProof, isTallyProof, tallyProof } from "./tally-proof.ts";
 export type { Range, Sort } from "./tree.ts";
 export { type DecimalMark, Unit } from "./unit.ts";
 export { type Check, Unproved } from "./unproved.ts";

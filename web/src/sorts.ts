@@ -3,9 +3,10 @@
 import { ROLES } from "./actions.ts";
 import { Claim, ClaimKey } from "./claims.ts";
 import { Key } from "./crypto.ts";
+import { BallotPaper, Constitution, Poll, PollKey, Roll } from "./polls.ts";
 import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
-import { type Codec, choice, type Decoded, fixed, flag, list, record, text, varint } from "./wire.ts";
+import { bytes, type Codec, choice, type Decoded, fixed, flag, list, record, text, varint } from "./wire.ts";
 
 const Nothing: Codec<true> = { read: () => true, encode: () => new Uint8Array() };
 
@@ -27,6 +28,13 @@ const ofAccount = <K, V>(tag: number, key: Codec<K>, value: Codec<V>): Sort<K, V
   value,
 });
 
+const ofSpace = <K, V>(tag: number, key: Codec<K>, value: Codec<V>): Sort<K, V> => ({
+  tag,
+  owners: "spaces",
+  key,
+  value,
+});
+
 export const sorts = {
   /** The monthly payments to an account, by payer. Anybody can set one up. */
   tenants: byNumber(2, "accounts", list(Tenancy)),
@@ -43,11 +51,22 @@ export const sorts = {
   debts: ofAccount(33, ClaimKey, Claim),
   offers: ofAccount(34, ClaimKey, Claim),
   settled: ofAccount(35, ClaimKey, Claim),
+  /** A treasury's bylaws. */
+  constitution: ofAccount(70, Nothing, Constitution),
   /** Moderators and admins are among them. */
   members: byNumber(16, "spaces", choice(ROLES)),
   /** With the admins. */
   moderators: byNumber(17, "spaces", choice(ROLES)),
   listings: byNumber(18, "spaces", Listing),
+  /** How many rolls and polls a space has had. They are numbered together. */
+  pollCount: ofSpace(64, Nothing, KeyNumber),
+  rolls: byNumber(65, "spaces", Roll),
+  polls: byNumber(66, "spaces", Poll),
+  /** By treasury, for those whose officers are elected in the space. */
+  bylaws: byNumber(67, "spaces", Constitution),
+  /** `votersOf` and `ballotsOf` read these two. */
+  voters: ofSpace(68, PollKey, bytes),
+  ballots: ofSpace(69, PollKey, BallotPaper),
   accounts: byNumber(24, "coops", Nothing),
 };
 

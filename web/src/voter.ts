@@ -152,6 +152,7 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
       );
     case "pay":
     case "claim":
+    case "bylaws":
     case "lapse":
       return "unfit change";
     case "keepOnly":

@@ -24,6 +24,18 @@ import { forecastVectors } from "./forecasts.ts";
 import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
 import { sealedPostVectors } from "./sealed-posts.ts";
 
+const SLATE = {
+  treasury: 3n,
+  board: {
+    areOfficers: true,
+    trustees: [
+      { account: 7n, key: KEY.publicKey },
+      { account: 9n, key: new Uint8Array(32) },
+    ],
+    quorum: 2n,
+    delaySeconds: 0n,
+  },
+};
 const REJECTED = "rejected";
 const FILE = new URL("../../docs/vectors.json", import.meta.url);
 const coops = new Federation(rosterOf(0n, [0, 2, 3, 7]));
@@ -96,6 +108,20 @@ async function actions() {
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n, month: 684n },
     { kind: "depart", account: 9n, coop: 3n },
+    { kind: "drawRoll", space: 2n, roll: 4n, accounts: [7n, 9n, 300n], isLast: true },
+    {
+      kind: "openPoll",
+      space: 2n,
+      roll: 4n,
+      question: { text: "Roof?", options: ["Tiles", "Slate", "Tin"], mostChoices: 2n },
+      quorum: 3n,
+      closes: 1_800_000_000_000n,
+    },
+    { kind: "castBallot", space: 2n, poll: 5n, roll: 4n, choices: [0n, 2n] },
+    { kind: "callElection", space: 2n, roll: 4n, slate: SLATE },
+    { kind: "seatBoard", space: 2n, poll: 6n, slate: SLATE },
+    { kind: "clearPoll", space: 2n, number: 5n },
+    { kind: "adoptBylaws", treasury: 3n, bylaws: { space: 2n, roll: 4n, quorum: 3n, seconds: 600n } },
     {
       kind: "changeClaim",
       account: 7n,

@@ -6,7 +6,7 @@ const LEAST_QUORUM = 2;
 
 /** Yields each payment or new key in the order that nobody with the right to do so had allowed. */
 export function* unauthorised(order) {
-  const accounts = new Map();
+  const [accounts, ayes] = [new Map(), []];
   const of = (account) => accounts.get(account) ?? accounts.set(account, { keys: new Set(), trustees: new Set(), recoveries: [], grants: [] }).get(account);
   const backers = (votes) => new Set(votes.map(({ signer }) => signer)).size;
 
@@ -26,6 +26,12 @@ export function* unauthorised(order) {
     if (motion.kind === 'keepOnly') of(account).recoveries.push({ signer, key: motion.key });
     if (motion.kind === 'grant') of(account).grants.push({ signer, ...motion.mandate, since: openMonths(block.time)[0], paidMonths: new Set() });
     if (motion.kind === 'cancel') of(account).grants.filter(({ name }) => folded(name) === folded(motion.name)).forEach((grant) => (grant.isCancelled = true));
+    if (kind === 'castBallot' && operation.choices[0] === 0) ayes.push({ signer, ...operation });
+    if (kind === 'seatBoard') {
+      const treasury = of(operation.slate.treasury);
+      if (backers(ayes.filter(({ space, poll }) => space === operation.space && poll === operation.poll)) < LEAST_QUORUM) yield { position, why: 'fewer than two members elected the board' };
+      Object.assign(treasury, { grants: [], trustees: new Set(operation.slate.board.trustees.map((trustee) => trustee.account)) });
+    }
     if (motion.kind === 'appoint') {
       motion.board.trustees.forEach((trustee) => of(account).trustees.add(trustee.account));
       // Only an account's first board takes effect at once, and only if it has one key.

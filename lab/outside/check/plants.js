@@ -7,7 +7,8 @@ import { openMonths } from './names.js';
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
 const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
-const NO_MANDATE = 54;
+const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT] = [83, 84, 85, 86, 87, 88, 89, 90, 91];
+const [NO_MANDATE, APPROVED] = [54, 70];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -42,6 +43,11 @@ class Doctored {
   /** Has an operation done that the rules refused for that reason. */
   overrule(kind, refusal) {
     this.#rewrite(this.truth.order.find(({ action, verdict }) => action.operation.kind === kind && verdict === refusal), 0);
+  }
+
+  misreadRows(list, falsify) {
+    const read = this.any('read', ({ array, value, position }) => array === list && value.rows.length > 0 && position <= this.truth.position);
+    this.change(read, { value: { rows: falsify(read.value.rows) } });
   }
 
   /** Has the first such operation that was done refused so. */
@@ -175,6 +181,16 @@ const plants = {
     'a member leaves a debt behind': (record) => record.overrule('depart', IN_DEBT),
     'an account leaves without having asked to': (record) => record.overrule('depart', NO_MANDATE),
     'a closed account is paid': (record) => record.overrule('transfer', ACCOUNT_CLOSED),
+    'a fixed roll gets another voter': (record) => record.overrule('drawRoll', NO_SUCH_ROLL),
+    'a ballot counts for no poll': (record) => record.overrule('castBallot', NO_SUCH_POLL),
+    'a stranger votes': (record) => record.overrule('castBallot', NOT_ON_ROLL),
+    'a member votes twice': (record) => record.overrule('castBallot', ALREADY_VOTED),
+    'a ballot counts after the close': (record) => record.overrule('castBallot', POLL_CLOSED),
+    'a quorum is more than the roll': (record) => record.overrule('openPoll', UNFIT_POLL),
+    'an election has no bylaws': (record) => record.overrule('callElection', NO_BYLAWS),
+    'one officer adopts bylaws': (record) => record.overrule('adoptBylaws', APPROVED),
+    'a board is seated that has not won': (record) => record.overrule('seatBoard', NOT_ELECTED),
+    'a chair erases the ballots': (record) => record.overrule('clearPoll', STILL_KEPT),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
     'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
   },
@@ -251,6 +267,8 @@ const plants = {
       const read = record.any('read', ({ array, value, position }) => array === 'claims' && value.claims.length > 0 && position <= record.truth.position);
       record.change(read, { value: { claims: read.value.claims.slice(1) } });
     },
+    'a tally is miscounted': (record) => record.misreadRows('polls', (rows) => rows.with(0, rows[0].with(-1, [9, 0, 0]))),
+    'a ballot is left out': (record) => record.misreadRows('ballots', (rows) => rows.slice(1)),
   },
   'P5 no supermajority, no order': {
     'half of the nodes give a receipt': (record) => record.add({ kind: 'apart', at: record.any('loading').at - 1, sides: [[0, 1], [2, 3]] }),

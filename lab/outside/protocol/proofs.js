@@ -41,10 +41,23 @@ export function openRecord(array, number, proof, header) {
   return { ...record, hasMoreRoles: false, roles: [...record.roles, ...more].sort((a, b) => a - b) };
 }
 
-export const SORTS = { members: 16, moderators: 17, listings: 18, claims: 32, debts: 33, offers: 34 };
+export const SORTS = { members: 16, moderators: 17, listings: 18, claims: 32, debts: 33, offers: 34, polls: 66, ballots: 69 };
+/** The lowest key of each is so many zeros, or else one. */
+export const LOWEST_KEY_BYTES = { claims: 10, debts: 10, offers: 10, ballots: 2 };
+
+const keyNumber = (r) => parseInt(r.bytes().toString('hex') || '0', 16);
+
+const ROWS = {
+  polls(key, value) {
+    const { question, voters, quorum, closes, ballots, votes } = Reader.whole(value, shapes.poll);
+    return [keyNumber(key), question, voters, quorum, closes, ballots, votes];
+  },
+  ballots: (key, value) => [keyNumber(key), keyNumber(key), Reader.whole(value, shapes.ballot).choices],
+};
 
 /** One of a space's lists, which must be whole, as pairs of an account and its role or whether it is banned. */
 export function openList(list, space, proof, header) {
+  if (list in ROWS) return { rows: entriesUnder(SORTS[list].toString(16), openLeaf('spaces', space, proof, header).tree, proof.body).map(({ key, value }) => ROWS[list](new Reader(fromHex(key.slice(2))), value)) };
   if (SORTS[list] >= SORTS.claims) return openClaims(list, space, proof, header);
   const record = openLeaf('spaces', space, proof, header);
   const pairOf = ({ key, value }) => [parseInt(key.slice(4) || '0', 16), list === 'listings' ? Reader.whole(value, shapes.listing).isBan : value[0]];
@@ -53,7 +66,6 @@ export function openList(list, space, proof, header) {
 
 /** Each as one text: the other party, the slot, and the claim's fields. */
 function openClaims(list, account, proof, header) {
-  const keyNumber = (r) => parseInt(r.bytes().toString('hex') || '0', 16);
   const place = (r) => [keyNumber(r) - 1, r.hex(8) && keyNumber(r)];
   const fields = (r) => [r.text(), ...Array.from({ length: 6 }, () => r.varint())];
   const entries = entriesUnder(SORTS[list].toString(16), openLeaf('accounts', account, proof, header).tree, proof.body);

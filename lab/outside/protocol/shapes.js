@@ -61,6 +61,15 @@ const mandate = (r) =>
 export const DEEDS = ['bill', 'accept', 'decline', 'forgive', 'refund'];
 const claimChange = (r) => ({ deed: DEEDS[r.octet()], party: r.varint() - 1, name: r.text(), slot: r.varint(), amount: r.varint(), dueDay: r.varint() });
 
+const bylaws = (r) => ({ space: r.varint(), roll: r.varint(), quorum: r.varint(), seconds: r.varint() });
+const slate = (r) => ({ treasury: r.varint(), board: board(r) });
+const question = (r) => ({ text: r.text(), options: r.list(() => r.text()), mostChoices: r.varint() });
+export const poll = (r) => ({
+  convener: r.varint(), roll: r.varint(), voters: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint(),
+  election: r.optional(() => ({ slate: slate(r), bylaws: bylaws(r), term: r.varint() })), ballots: r.varint(), votes: r.list(number), isClearing: r.flag(),
+});
+export const ballot = (r) => ({ choices: r.list(number), keyMark: r.hex(8) });
+
 const motion = (r) =>
   oneOf(r, {
     0: () => ({ kind: 'withdraw' }),
@@ -73,6 +82,7 @@ const motion = (r) =>
     7: () => ({ kind: 'lapse' }),
     8: () => ({ kind: 'pay', recipient: r.varint(), amount: r.varint(), reference: r.text() }),
     9: () => ({ kind: 'claim', change: claimChange(r) }),
+    10: () => ({ kind: 'bylaws', bylaws: r.optional(bylaws) }),
   });
 
 const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.hex() });
@@ -127,6 +137,13 @@ const operation = (r) =>
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
     100: () => ({ kind: 'changeClaim', account: r.varint(), change: claimChange(r) }),
     101: () => ({ kind: 'depart', account: r.varint(), coop: r.varint() - 1 }),
+    120: () => ({ kind: 'drawRoll', space: r.varint(), roll: r.optional(number), accounts: r.list(number), isLast: r.flag() }),
+    121: () => ({ kind: 'openPoll', space: r.varint(), roll: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint() }),
+    122: () => ({ kind: 'castBallot', space: r.varint(), poll: r.varint(), roll: r.varint(), choices: r.list(number) }),
+    123: () => ({ kind: 'callElection', space: r.varint(), roll: r.varint(), slate: slate(r) }),
+    124: () => ({ kind: 'seatBoard', space: r.varint(), poll: r.varint(), slate: slate(r) }),
+    125: () => ({ kind: 'clearPoll', space: r.varint(), number: r.varint() }),
+    126: () => ({ kind: 'adoptBylaws', account: r.varint(), bylaws: r.optional(bylaws) }),
   });
 
 export const action = (r) => ({

@@ -3,8 +3,11 @@ import {
   type AnyEntry,
   accountName,
   type CheckedStatement,
+  type CheckedTally,
   checkStatementProof,
+  checkTallyProof,
   isStatementProof,
+  isTallyProof,
   signerIndices,
   statementAsCsv,
   toHex,
@@ -14,7 +17,11 @@ import { Card, download, Field, FileDrop, Form } from "../parts.tsx";
 import { networkUnit } from "../unit.ts";
 import { credits, entryWords, figure, receiptFault, refusal, WHY_LEFT_OUT, when } from "../words.ts";
 
+import { Tally } from "./tally.tsx";
+
 const MAX_RECEIPT_FILE_BYTES = 64 << 20;
+
+type Checked = AnyEntry | CheckedStatement | CheckedTally;
 
 /** Needs no node. Somebody who has chosen no network gives its id here. */
 export function Check({ verifier: given }: { verifier?: Verifier }) {
@@ -26,8 +33,8 @@ export function Check({ verifier: given }: { verifier?: Verifier }) {
   return (
     <Card title="Check a receipt" class="narrow">
       <p>
-        A receipt proves what happened, to anyone, for ever. So does a statement's proof. Checking one asks no node, and
-        works offline.
+        A receipt proves what happened, to anyone, for ever. So does the proof of a statement or a tally. Checking one
+        asks no node, and works offline.
       </p>
       {verifier ? (
         <Checker verifier={verifier} />
@@ -45,8 +52,12 @@ export function Check({ verifier: given }: { verifier?: Verifier }) {
   );
 }
 
-const checkFile = (verifier: Verifier, contents: Uint8Array): Promise<AnyEntry | CheckedStatement> =>
-  isStatementProof(contents) ? checkStatementProof(verifier, contents) : verifier.checkReceiptFile(contents);
+const checkFile = (verifier: Verifier, contents: Uint8Array): Promise<Checked> =>
+  isTallyProof(contents)
+    ? checkTallyProof(verifier, contents)
+    : isStatementProof(contents)
+      ? checkStatementProof(verifier, contents)
+      : verifier.checkReceiptFile(contents);
 
 /** A receipt that holds by itself, and not in the history that a rescue went on with, is no forgery. */
 async function whyInvalid(verifier: Verifier, contents: Uint8Array, error: unknown): Promise<string> {
@@ -58,7 +69,7 @@ async function whyInvalid(verifier: Verifier, contents: Uint8Array, error: unkno
 }
 
 function Checker({ verifier }: { verifier: Verifier }) {
-  const result = useSignal<AnyEntry | CheckedStatement | string | undefined>(undefined);
+  const result = useSignal<Checked | string | undefined>(undefined);
   const check = async (file: File) => {
     result.value = undefined;
     const contents = new Uint8Array(await file.slice(0, MAX_RECEIPT_FILE_BYTES).arrayBuffer());
@@ -79,7 +90,16 @@ function Checker({ verifier }: { verifier: Verifier }) {
           </>
         )}
         {typeof found === "object" &&
-          ("rows" in found ? <StatementFinding statement={found} /> : <Finding verifier={verifier} entry={found} />)}
+          ("rows" in found ? (
+            <StatementFinding statement={found} />
+          ) : "poll" in found ? (
+            <>
+              <h3 class="good">Valid: a tally of space {String(found.space)}</h3>
+              <Tally {...found} />
+            </>
+          ) : (
+            <Finding verifier={verifier} entry={found} />
+          ))}
       </div>
     </>
   );

@@ -7,6 +7,7 @@ import { AccountRoll } from "./account-roll.tsx";
 import { VoteButton } from "./change.tsx";
 import { ClaimLists } from "./claims.tsx";
 import { OpenLink } from "./codes.tsx";
+import { AdoptBylaws } from "./elections.tsx";
 import { GiveAllowance, PayInvoice } from "./invoices.tsx";
 import { MakeSpareKey } from "./key-file.tsx";
 import { MandateList, SetUpMonthly } from "./mandates.tsx";
@@ -133,6 +134,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           <GiveAllowance {...treasury} />
           <ClaimLists {...treasury} />
           <AskToLeave {...treasury} />
+          <AdoptBylaws {...treasury} />
           <details>
             <summary>Its officers</summary>
             <Trustees {...treasury} />

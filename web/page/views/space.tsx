@@ -8,6 +8,7 @@ import { type ShownPost, Thread } from "../thread.ts";
 import { when } from "../words.ts";
 import { RenewKey } from "./key-file.tsx";
 import { Who } from "./payee.tsx";
+import { Polls } from "./polls.tsx";
 import { listingOf, Roles, reviewBan, Standing } from "./space-people.tsx";
 
 const REREAD_MILLIS = 30_000;
@@ -55,7 +56,7 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
   };
   const answer = (post: bigint | undefined) => {
     answered.value = post;
-    document.querySelector("textarea")?.focus();
+    document.querySelector<HTMLElement>("textarea[name=body]")?.focus();
   };
   return (
     <div class="columns wide-first">
@@ -67,6 +68,9 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
           role={role}
           isBanned={listed && listing?.isBan === true}
         />
+        {!space.secrecy && !session.connection.isInVersion1 && (space.open || role) && (
+          <Polls session={session} space={number} isIn={isIn} />
+        )}
         {moderates && (
           <Roles session={session} number={number} space={space} isAdmin={role === "admin" || space.admins === 0n} />
         )}

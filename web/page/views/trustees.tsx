@@ -1,5 +1,5 @@
 /** An account's guardians or officers. */
-import { accessOf, type Board, firstKey, NO_BOARD } from "../../src/index.ts";
+import { type Board, NO_BOARD } from "../../src/index.ts";
 import { ConfirmedForm, Warning } from "../confirmation.tsx";
 import { accountsIn, Choice, Field, type Fields, wholeNumber } from "../parts.tsx";
 import type { Governed } from "../session.ts";
@@ -24,10 +24,7 @@ export function Trustees({ session, account, access }: Governed) {
   const { board } = access;
   const mayVote = session.voterIn(access, account) !== undefined;
   const trusteeOf = async (named: bigint) =>
-    board.trustees.find((seated) => seated.account === named) ?? {
-      account: named,
-      key: await session.readCard(named).then(({ card, time }) => firstKey(accessOf(card, time))),
-    };
+    board.trustees.find((seated) => seated.account === named) ?? session.asTrustee(named);
   const review = async (field: Fields) => {
     const trustees = await Promise.all(accountsIn(field("accounts")).map(trusteeOf));
     const areOfficers = field("role") === ROLES[1];
@@ -72,7 +69,7 @@ export function Trustees({ session, account, access }: Governed) {
               label="Their accounts"
               name="accounts"
               optional
-              hint="Two to seven, with commas between. Each votes from their first device, or the one that replaces it."
+              hint="Two to seven, or up to fifteen officers, with commas between. Each votes from their first device, or the one that replaces it."
             />
             <Choice label="They are" name="role" options={board.areOfficers ? ROLES.toReversed() : ROLES} />
             <div class="pair">

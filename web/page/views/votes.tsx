@@ -18,6 +18,7 @@ import { BROWSERS_FORGET, keyWords, motionWords, span, when } from "../words.ts"
 import { reviewChange, VoteButton } from "./change.tsx";
 import { reviewClaimChange } from "./claims.tsx";
 import { Code } from "./codes.tsx";
+import { reviewBylaws } from "./elections.tsx";
 import { reviewInvoice } from "./invoices.tsx";
 import { withKeyFile } from "./key-file.tsx";
 import { reviewMonthly } from "./mandates.tsx";
@@ -50,7 +51,9 @@ export function Votes({ session, account, access }: Guarded) {
         ? reviewInvoice(session, account, motion)
         : motion.kind === "claim"
           ? reviewClaimChange(session, account, motion.change)
-          : reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
+          : motion.kind === "bylaws"
+            ? reviewBylaws(session, account, motion.bylaws)
+            : reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
   const nameOf = (place: bigint) => {
     const key = keys[Number(place)];
     if (key) return place === voter ? "This device" : `The device ${keyWords(key)}`;

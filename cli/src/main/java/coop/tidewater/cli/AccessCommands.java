@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "access", description = "Name guardians or officers, lock an account, and recover one.")
 final class AccessCommands {
     private static final String TRUSTEES_HELP =
-            "Two to seven accounts. Each votes with its first key, or with the one that replaces it.";
+            "Two to seven guardians, or up to fifteen officers. Each votes with its first key, or with the one that replaces it.";
     private static final String QUORUM_HELP = "How many of them decide (default: ${DEFAULT-VALUE}).";
 
     @Command(name = "guardians", description = "Name those who can lock your account, and recover it after a delay.")
@@ -110,13 +110,6 @@ final class AccessCommands {
                         .toList()
                         .equals(wanted.stream().sorted().toList()))
                 .findFirst()
-                .orElseGet(() -> wanted.stream()
-                        .map(account -> new Board.Trustee(
-                                account,
-                                session.card(account)
-                                        .accessAt(session.lastReadMillis())
-                                        .keys()
-                                        .getFirst()))
-                        .toList());
+                .orElseGet(() -> wanted.stream().map(session::asTrustee).toList());
     }
 }

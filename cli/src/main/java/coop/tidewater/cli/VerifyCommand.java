@@ -2,9 +2,11 @@ package coop.tidewater.cli;
 
 import coop.tidewater.cli.sheet.SavedStatement;
 import coop.tidewater.cli.sheet.StatementFormat;
+import coop.tidewater.cli.user.PollWords;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.StatementProof;
+import coop.tidewater.client.TallyProof;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
@@ -18,12 +20,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "verify", description = "Check a receipt or a saved statement, offline.")
+@Command(name = "verify", description = "Check a receipt, a saved statement or a tally, offline.")
 final class VerifyCommand implements Task {
     @Mixin
     private Offline offline;
 
-    @Parameters(paramLabel = "FILE", description = "A receipt, a statement as CSV or OFX, or a statement's proof.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "A receipt, a statement as CSV or OFX, a statement's proof, or a tally.")
     private Path file;
 
     @Option(names = "--proof", paramLabel = "PROOF", description = "The statement's proof (default: FILE.proof).")
@@ -39,6 +43,9 @@ final class VerifyCommand implements Task {
                     contents,
                     "a statement",
                     (_, network) -> ofStatement(format.orElse(StatementFormat.CSV), network));
+        } else if (TallyProof.begins(contents)) {
+            offline.check(
+                    file, contents, "a tally", (bytes, network) -> PollWords.of(TallyProof.verify(bytes, network)));
         } else if (StatementProof.begins(contents)) {
             offline.check(
                     file,

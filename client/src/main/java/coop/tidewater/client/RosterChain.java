@@ -20,6 +20,11 @@ public record RosterChain(Genesis genesis, List<EpochChange> changes) {
         return Lineage.of(genesis).then(changes);
     }
 
+    static boolean begins(String magic, byte[] file) {
+        byte[] expected = new Encoder().text(magic).toBytes();
+        return Arrays.equals(expected, Arrays.copyOf(file, expected.length));
+    }
+
     /** @param magic says what kind of file it is */
     static RosterChain decode(String magic, Decoder in) {
         byte[] expected = new Encoder().text(magic).toBytes();

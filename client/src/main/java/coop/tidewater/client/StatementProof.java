@@ -22,7 +22,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,8 +54,7 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
     }
 
     public static boolean begins(byte[] file) {
-        byte[] magic = new Encoder().text(MAGIC).toBytes();
-        return Arrays.equals(magic, Arrays.copyOf(file, magic.length));
+        return RosterChain.begins(MAGIC, file);
     }
 
     /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Mandate;
@@ -24,6 +25,9 @@ import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.poll.Question;
+import coop.tidewater.protocol.poll.Slate;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.proof.Query;
@@ -207,6 +211,15 @@ class SharedVectorsTest {
             case "collect for a month" -> new Operation.Collect(9, "Rent", 7, 450, 684);
             case "changeClaim" ->
                 new Operation.ChangeClaim(7, ClaimChange.forgive(9, "Rent", ClaimKey.slotOf(684), 50));
+            case "drawRoll" -> new Operation.DrawRoll(2, OptionalLong.of(4), List.of(7L, 9L, 300L), true);
+            case "openPoll" ->
+                new Operation.OpenPoll(
+                        2, 4, new Question("Roof?", List.of("Tiles", "Slate", "Tin"), 2), 3, 1_800_000_000_000L);
+            case "castBallot" -> new Operation.CastBallot(2, 5, 4, List.of(0, 2));
+            case "callElection" -> new Operation.CallElection(2, 4, slate());
+            case "seatBoard" -> new Operation.SeatBoard(2, 6, slate());
+            case "clearPoll" -> new Operation.ClearPoll(2, 5);
+            case "adoptBylaws" -> new Operation.AdoptBylaws(3, Optional.of(new Bylaws(2, 4, 3, 600)));
             case "depart" -> new Depart(9, OptionalInt.of(3));
             case "payFrom" ->
                 new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000), 900);
@@ -247,6 +260,16 @@ class SharedVectorsTest {
             case "setFrozen" -> new Operation.SetFrozen(9, true);
             default -> throw new AssertionError(name + " was decoded");
         };
+    }
+
+    private static Slate slate() {
+        return new Slate(
+                3,
+                Board.ofOfficers(
+                        List.of(
+                                new Board.Trustee(7, KEY.publicKey()),
+                                new Board.Trustee(9, PublicKey.of(new byte[PublicKey.BYTES]))),
+                        2));
     }
 
     private static PaymentRun wages() {

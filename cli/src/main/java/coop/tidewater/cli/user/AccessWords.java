@@ -12,6 +12,7 @@ import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.poll.Bylaws;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +127,7 @@ public final class AccessWords {
                 "pay " + unit.format(amount) + " to " + AccountName.of(recipient) + " for \""
                         + Words.harmless(reference) + "\"";
             case Motion.OfClaim(ClaimChange change) -> ClaimWords.of(change, unit);
+            case Motion.OfBylaws(Optional<Bylaws> bylaws) -> PollWords.of(bylaws);
             case Motion.Lapse _ -> "let its invitation lapse";
             case Motion.Halt _ -> "halt the account";
             case Motion.KeepOnly(PublicKey key) -> "keep only the key " + key;
@@ -136,7 +138,7 @@ public final class AccessWords {
         };
     }
 
-    private static String of(Board board) {
+    static String of(Board board) {
         String names = board.trustees().stream()
                 .map(trustee -> AccountName.of(trustee.account()) + " (key " + trustee.key() + ")")
                 .collect(Collectors.joining(", "));

@@ -141,6 +141,9 @@ public final class Words {
                         + "\"";
             case Operation.Invite invite ->
                 "invites " + AccountName.of(invite.member()) + " to space " + invite.space();
+            case Operation.InPolls voting -> PollWords.of(voting);
+            case Operation.AdoptBylaws asked ->
+                "has " + AccountName.of(asked.treasury()) + " " + PollWords.of(asked.bylaws());
             case Operation.Join join -> "joins space " + join.space();
             case Operation.Expel expel ->
                 (expel.bans() ? "bans " : "removes, and lifts any ban of, ") + AccountName.of(expel.member())
@@ -273,6 +276,8 @@ public final class Words {
                 + switch (action.operation().kind().creates()) {
                     case SPACE -> "space " + number;
                     case POST -> "post " + number;
+                    case ROLL -> "roll " + number;
+                    case POLL -> "poll " + number;
                     case PROPOSAL -> "proposal " + number;
                     case ACCOUNT -> "account " + AccountName.of(number);
                     case NOTHING -> "number " + number;

@@ -14,6 +14,7 @@ import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
@@ -141,6 +142,11 @@ public record Intention(
                 coop.isPresent()
                         ? shows(client, new Query.OfEntry<>(Sorts.ACCOUNTS, coop.getAsInt(), moved), _ -> true)
                         : shows(client, new Query.OfAccount(moved), Account::isClosed);
+            case Operation.CastBallot ballot ->
+                shows(
+                        client,
+                        new Query.OfEntry<>(Sorts.BALLOTS, ballot.space(), new PollKey(ballot.poll(), account)),
+                        cast -> cast.choices().equals(ballot.choices()));
             case Operation.Join join -> shows(client, new Query.OfAccount(account), own -> own.isIn(join.space()));
             case Operation.Leave leave -> shows(client, new Query.OfAccount(account), own -> !own.isIn(leave.space()));
             case Operation.Invite invite -> hasRole(client, invite.space(), invite.member(), Role::isInSpace);
@@ -167,7 +173,8 @@ public record Intention(
 
     private static boolean holds(Motion motion, Access access) {
         return switch (motion) {
-            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.OfClaim _ -> false;
+            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.OfClaim _, Motion.OfBylaws _ ->
+                false;
             case Motion.Grant(Mandate granted) ->
                 access.mandate(granted.name())
                         .filter(found -> !found.held() && hasSameTerms(found, granted))

@@ -2,7 +2,6 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.access.Voter;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
@@ -58,19 +57,12 @@ final class ClaimRules {
         Verdict verdict = plan.verdict == Verdict.DONE
                         && access.board().areOfficers()
                         && change.deed().concedes()
-                ? vote(signer, number, new Motion.OfClaim(change))
+                ? accessRules.approve(signer, number, new Motion.OfClaim(change))
                 : plan.verdict;
         if (verdict == Verdict.DONE) {
             plan.effect.run();
         }
         return verdict;
-    }
-
-    private Verdict vote(ActingAccount officer, long treasury, Motion motion) {
-        Voter.Result result = accessRules.voterOf(officer).vote(treasury, motion);
-        Access voted = result.access();
-        Verdict verdict = result.verdict() == Verdict.DONE ? accessRules.store(treasury, voted) : result.verdict();
-        return verdict == Verdict.DONE && voted.hasVoteFor(voted.asMoved(motion)) ? Verdict.APPROVED : verdict;
     }
 
     private Plan plan(long own, ClaimChange change, Hash actionId) {

@@ -49,6 +49,9 @@ final class DepartureRules {
                     Operation.Collect _,
                     Operation.OfAccess _,
                     Operation.NameReader _,
+                    Operation.CastBallot _,
+                    Operation.ClearPoll _,
+                    Operation.AdoptBylaws _,
                     Operation.Leave _,
                     Operation.SetRole _,
                     Operation.Erase _ -> true;

@@ -85,6 +85,14 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.SetRole set -> ofMember(signer, set.member(), set.space(), Sorts.MODERATORS);
             case Operation.Expel expel ->
                 ofMember(signer, expel.member(), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
+            case Operation.SeatBoard seating ->
+                all(
+                        PollTouches.of(signer, seating).stream(),
+                        ofVote(
+                                seating.slate().treasury(),
+                                new Motion.Appoint(seating.slate().board())));
+            case Operation.InPolls voting -> PollTouches.of(signer, voting);
+            case Operation.AdoptBylaws asked -> all(PollTouches.of(asked), ofPending(asked.treasury()));
             case Operation.NameReader named -> List.of(at(Sorts.READERS, signer, named.reader()));
             case Operation.CreateSpace _, Operation.CreateClosedSpace _ -> List.of(moreRoles(signer));
             case Operation.Erase _ -> rolesOf(signer).hasMore() ? List.of(moreRoles(signer)) : List.of();
@@ -184,13 +192,14 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return account == ClaimKey.ANYBODY ? Optional.empty() : accounts.apply(account);
     }
 
-    private static <K> Touch from(Sort<K, ?> sort, long owner, Supplier<K> key, int following) {
+    static <K> Touch from(Sort<K, ?> sort, long owner, Supplier<K> key, int following) {
         return new Touch(sort.owner(owner), () -> sort.keyBytes(key.get()), following);
     }
 
     private Stream<Touch> ofVote(long ward, Motion motion) {
         return switch (motion) {
-            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.OfClaim _ -> ofPending(ward);
+            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.OfClaim _, Motion.OfBylaws _ ->
+                ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(Stream.of(at(Sorts.TENANTS, rent.recipient(), ward)), ofPending(ward));
             case Motion.Grant _ -> ofPending(ward);
@@ -295,7 +304,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 PaidRequests.MIN_ENTRIES);
     }
 
-    private static <K> Touch at(Sort<K, ?> sort, long owner, K key) {
+    static <K> Touch at(Sort<K, ?> sort, long owner, K key) {
         return new Touch(sort.owner(owner), () -> sort.keyBytes(key), 0);
     }
 

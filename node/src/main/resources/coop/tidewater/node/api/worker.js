@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-pRFctCUL/oHnKkPuhWOAQ6wX7PwOI/M117Covrxz+kg=";
+const PAGE_HASH = "sha256-DST5rIFi23HDD6veRjD2OL+E8o5g33MlgScu0Mcclvw=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 

@@ -205,6 +205,8 @@ class HttpTest extends OverHttp {
                 var response = get(path.getKey()
                         .replace("{id}", action.id().toString())
                         .replace("entries/{position}", "entries/1")
+                        .replace("/voters", "/voters?roll=0")
+                        .replace("/ballots", "/ballots?poll=0")
                         .replaceAll("\\{\\w+}", "0"));
                 assertThat(response.statusCode()).as(path.getKey()).isEqualTo(200);
                 assertFits(json(response.body()), schema, document);

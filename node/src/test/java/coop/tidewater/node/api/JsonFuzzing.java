@@ -18,6 +18,8 @@ public final class JsonFuzzing {
                         "[{\"action\": \"01aa\"}, {\"get\": \"/v1/spaces/0/newest-post?min_position=3\"}]",
                         "/v1/accounts/1-95/statement?chain=00&account=1-95&space=3",
                         "/v1/receipts/" + Hash.ZERO,
+                        "/v1/spaces/0/ballots?poll=1&from=1-95",
+                        "/v1/spaces/0/voters?roll=0&limit=2",
                         "/v1/blocks?from=1")
                 .map(text -> text.getBytes(UTF_8));
     }

@@ -8,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.RosterChain;
+import coop.tidewater.client.TallyProof;
 import coop.tidewater.client.closed.KeyNote;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.PostExcerpt;
@@ -79,6 +80,10 @@ enum FuzzTarget {
             () -> Specimens.evidence().stream()
                     .map(lie -> new EvidenceFile(new RosterChain(GENESIS, List.of()), lie).bytes()),
             FuzzTarget::evidenceFile),
+    TALLY_FILE(
+            Specimens::tallyFiles,
+            input -> unlessRejected(
+                    () -> TallyProof.verify(input, Specimens.LEDGER.genesis().hash()))),
     KEY_NOTES(
             () -> Specimens.vectors("sealedPosts").flatMap(FuzzTarget::keyNotesIn),
             input -> canonical(input, KeyNote::decode, (note, out) -> out.raw(note.bytes()))),

@@ -43,6 +43,8 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.history.Hold;
+import coop.tidewater.protocol.poll.PollKey;
+import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.EpochEdit;
 import coop.tidewater.protocol.proof.Evidence;
@@ -66,6 +68,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -98,6 +101,8 @@ final class Specimens {
             new Query.OfRun(0, "May"),
             new Query.OfEntry<>(Sorts.MEMBERS, 0, 1L),
             new Query.OfEntries<>(Sorts.ACCOUNTS, 0, 0L, 9),
+            new Query.OfEntry<>(Sorts.POLLS, 0, 1L),
+            new Query.OfEntries<>(Sorts.BALLOTS, 0, new PollKey(1, 0), 9),
             new Query.OfGovernance());
 
     private static final EpochChange EPOCH_CHANGE = Decoder.whole(hex(VECTORS.get("epochChange")), EpochChange::decode);
@@ -115,6 +120,14 @@ final class Specimens {
                 Stream.of(
                         fork().toItem().bytes(),
                         hold().toItem(EpochId.first(NETWORK)).bytes()));
+    }
+
+    static Stream<byte[]> tallyFiles() {
+        var out = new Encoder().text("commons/tally/1");
+        LEDGER.genesis().encode(out);
+        LEDGER.read(new Query.OfEntry<>(Sorts.POLLS, 0, 1L))
+                .encode(out.varint(0).varint(0).varint(1));
+        return Stream.of(out.toBytes());
     }
 
     static List<Event> events() {
@@ -325,10 +338,20 @@ final class Specimens {
         Ledger ledger = Ledger.open(genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
         var transfer = new Operation.Transfer(1, 5);
         Operation batch = new PaymentRun("May", List.of(transfer)).batch(0);
+        Map<Long, Operation> others = Map.of(
+                2L,
+                batch,
+                3L,
+                new Operation.Erase(1),
+                4L,
+                new Operation.DrawRoll(0, OptionalLong.empty(), List.of(0L), true),
+                5L,
+                new Operation.OpenPoll(0, 0, Question.OF_ELECTION, 1, 9),
+                6L,
+                new Operation.CastBallot(0, 1, 0, List.of(1)));
         // The gaps between their numbers give the account a page of numbers.
         List<Action> payments = LongStream.rangeClosed(1, 10)
-                .mapToObj(i -> Action.sign(
-                        genesis.hash(), 0, KEY, 3 * i, i == 2 ? batch : i == 3 ? new Operation.Erase(1) : transfer))
+                .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, others.getOrDefault(i, transfer)))
                 .toList();
         var event = new CheckedEvent(Hash.ZERO, 0, payments, List.of());
         // So many blocks make a period.

@@ -16,7 +16,8 @@ import java.util.List;
  * @param delaySeconds how long a motion must stand, so that others can object. A treasury's do not wait
  */
 public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int delaySeconds) {
-    public static final int MAX_TRUSTEES = 7;
+    public static final int MAX_TRUSTEES = 15;
+    public static final int MAX_GUARDIANS = 7;
     public static final int MAX_DELAY_SECONDS = (int) Duration.ofDays(90).toSeconds();
     public static final int USUAL_DELAY_SECONDS = (int) Duration.ofDays(3).toSeconds();
     public static final Board NONE = new Board(false, List.of(), 0, USUAL_DELAY_SECONDS);
@@ -38,7 +39,9 @@ public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int
 
     public Board {
         int size = trustees.size();
-        require(size <= MAX_TRUSTEES, "an account has at most " + MAX_TRUSTEES + " guardians or officers");
+        require(
+                size <= (areOfficers ? MAX_TRUSTEES : MAX_GUARDIANS),
+                "an account has at most 7 guardians or 15 officers");
         require(
                 size == 0 ? quorum == 0 && !areOfficers : quorum >= 2 && quorum <= size,
                 "it takes at least two guardians or officers to decide, and at most all of them");
@@ -75,7 +78,7 @@ public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int
         return rest.size() < quorum ? NONE : new Board(areOfficers, rest, quorum, delaySeconds);
     }
 
-    static Board decode(Decoder in) {
+    public static Board decode(Decoder in) {
         return new Board(
                 in.flag(),
                 in.list(MAX_TRUSTEES, Trustee::decode),
@@ -83,7 +86,7 @@ public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int
                 in.varint(MAX_DELAY_SECONDS));
     }
 
-    void encode(Encoder out) {
+    public void encode(Encoder out) {
         out.flag(areOfficers).list(trustees, Trustee::encode).varint(quorum).varint(delaySeconds);
     }
 }

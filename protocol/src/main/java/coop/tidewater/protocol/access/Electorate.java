@@ -17,7 +17,7 @@ public record Electorate(LongFunction<Optional<Account>> accounts, long timeMill
                 && accessOf(trustee.account()).keys().contains(trustee.key());
     }
 
-    boolean isFirstKey(Board.Trustee trustee) {
+    public boolean isFirstKey(Board.Trustee trustee) {
         return holdsKey(trustee)
                 && accessOf(trustee.account()).keys().getFirst().equals(trustee.key());
     }

@@ -3,9 +3,11 @@ package coop.tidewater.protocol.access;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
 
 /** What an account's keys and trustees can vote for. */
 public sealed interface Motion {
@@ -15,12 +17,13 @@ public sealed interface Motion {
 
     void encode(Encoder out);
 
-    /** Whether it changes only what may be paid, and not who decides. */
+    /** Whether it leaves the keys and the board as they are. */
     static boolean isOfMandate(Motion motion) {
         return motion instanceof Grant
                 || motion instanceof Cancel
                 || motion instanceof Pay
-                || motion instanceof OfClaim;
+                || motion instanceof OfClaim
+                || motion instanceof OfBylaws;
     }
 
     /** Whether both would have the same paid, however each spells it. */
@@ -55,6 +58,7 @@ public sealed interface Motion {
             case 7 -> LAPSE;
             case 8 -> new Pay(in.varint(), in.varint(), Mandate.decodeName(in));
             case 9 -> new OfClaim(ClaimChange.decode(in));
+            case 10 -> new OfBylaws(Bylaws.decodeIfAny(in));
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
@@ -127,6 +131,14 @@ public sealed interface Motion {
         @Override
         public void encode(Encoder out) {
             change.encode(out.octet(9));
+        }
+    }
+
+    /** Who elects a treasury's officers, if anybody does. It too is done by the action that carries it. */
+    record OfBylaws(Optional<Bylaws> bylaws) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            Bylaws.encodeIfAny(bylaws, out.octet(10));
         }
     }
 

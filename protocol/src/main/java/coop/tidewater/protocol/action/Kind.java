@@ -57,7 +57,9 @@ public record Kind(int tag, Function<Decoder, Operation> fields, Funding funding
         ACCOUNT,
         SPACE,
         POST,
-        PROPOSAL
+        PROPOSAL,
+        ROLL,
+        POLL
     }
 
     /** A class of its own, since the kinds cannot be made until this one is ready. */

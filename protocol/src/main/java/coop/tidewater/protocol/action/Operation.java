@@ -15,9 +15,10 @@ import java.util.Optional;
  * What an action does. Each record states its {@link Kind} and its {@link Subject}, and the compiler then asks for its rule and its words.
  * Accounts, spaces, posts and proposals are named by the numbers that they got when created.
  *
- * <p>It inherits most records from four interfaces, which only give each family a file. So they are written {@code Operation.Join}.
+ * <p>It inherits most records from interfaces, which only give each family a file. So they are written {@code Operation.Join}.
  */
-public sealed interface Operation extends PaymentOperations, AccountOperations, SpaceOperations, FederationOperations
+public sealed interface Operation
+        extends PaymentOperations, AccountOperations, SpaceOperations, PollOperations, FederationOperations
         permits Operation.Transfer,
                 PaymentOperations.PayRequest,
                 PaymentOperations.PayFrom,
@@ -30,6 +31,7 @@ public sealed interface Operation extends PaymentOperations, AccountOperations, 
                 AccountOperations.DismissSteward,
                 AccountOperations.SetFrozen,
                 PaymentOperations.PayBatch,
+                PollOperations.AdoptBylaws,
                 Operation.OfAccess,
                 Operation.WithNewKey,
                 Operation.OfCredit,
@@ -89,7 +91,7 @@ public sealed interface Operation extends PaymentOperations, AccountOperations, 
 
     sealed interface OfMembership extends Operation permits Depart {}
 
-    sealed interface InSpace extends Operation permits Invite, Join, Leave, Expel, SetRole, Publish {
+    sealed interface InSpace extends Operation permits InPolls, Invite, Join, Leave, Expel, SetRole, Publish {
         long space();
 
         @Override
@@ -166,6 +168,13 @@ public sealed interface Operation extends PaymentOperations, AccountOperations, 
                 PayFrom.KIND,
                 ChangeClaim.KIND,
                 Depart.KIND,
+                DrawRoll.KIND,
+                OpenPoll.KIND,
+                CastBallot.KIND,
+                CallElection.KIND,
+                SeatBoard.KIND,
+                ClearPoll.KIND,
+                AdoptBylaws.KIND,
                 Collect.FOR_A_MONTH,
                 LegacyAttest.KIND,
                 Attest.KIND,

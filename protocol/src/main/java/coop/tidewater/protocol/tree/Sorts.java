@@ -6,6 +6,12 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.poll.BallotPaper;
+import coop.tidewater.protocol.poll.Constitution;
+import coop.tidewater.protocol.poll.Poll;
+import coop.tidewater.protocol.poll.PollKey;
+import coop.tidewater.protocol.poll.Roll;
+import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Owner;
@@ -84,6 +90,27 @@ public final class Sorts {
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
 
+    /** One entry: how many rolls and polls the space has had. No number is given twice. */
+    public static final Sort<Boolean, Long> POLL_COUNT =
+            new Sort<>(64, Owner.Kind.SPACE, Format.NOTHING, Format.NUMBER);
+
+    public static final Sort<Long, Roll> ROLLS = byNumber(65, Owner.Kind.SPACE, Roll::decode, Roll::encode);
+
+    public static final Sort<Long, Poll> POLLS = byNumber(66, Owner.Kind.SPACE, Poll::decode, Poll::encode);
+
+    /** By treasury, for those whose officers are elected in the space. */
+    public static final Sort<Long, Constitution> BYLAWS =
+            byNumber(67, Owner.Kind.SPACE, Constitution::decode, Constitution::encode);
+
+    public static final Sort<PollKey, RollPage> VOTERS = ofPolls(68, new Format<>(RollPage::decode, RollPage::encode));
+
+    public static final Sort<PollKey, BallotPaper> BALLOTS =
+            ofPolls(69, new Format<>(BallotPaper::decode, BallotPaper::encode));
+
+    /** One entry in a treasury's tree, so that it has only one set of bylaws. */
+    public static final Sort<Boolean, Constitution> CONSTITUTION = new Sort<>(
+            70, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(Constitution::decode, Constitution::encode));
+
     /** A co-op's. */
     public static final Sort<Long, Boolean> ACCOUNTS = new Sort<>(24, Owner.Kind.COOP, Format.NUMBER, Format.NOTHING);
 
@@ -105,6 +132,13 @@ public final class Sorts {
             MODERATORS,
             LISTINGS,
             SALT,
+            POLL_COUNT,
+            ROLLS,
+            POLLS,
+            BYLAWS,
+            VOTERS,
+            BALLOTS,
+            CONSTITUTION,
             ACCOUNTS);
 
     private Sorts() {}
@@ -122,6 +156,10 @@ public final class Sorts {
                 Owner.Kind.ACCOUNT,
                 new Format<>(ClaimKey::decode, ClaimKey::encode),
                 new Format<>(Claim::decode, Claim::encode));
+    }
+
+    private static <V> Sort<PollKey, V> ofPolls(int tag, Format<V> values) {
+        return new Sort<>(tag, Owner.Kind.SPACE, new Format<>(PollKey::decode, PollKey::encode), values);
     }
 
     private static <V> Sort<Long, V> byNumber(

@@ -133,8 +133,9 @@ public final class Json {
         return object().set(
                         "value",
                         answer.open(query)
-                                .map(value -> JsonRecords.asOf(
-                                        value, answer.anchor().header().timeMillis()))
+                                .map(value -> JsonPolls.of(query, value)
+                                        .orElseGet(() -> JsonRecords.asOf(
+                                                value, answer.anchor().header().timeMillis())))
                                 .orElse(null))
                 .put("position", answer.position())
                 .set("block", of(answer.anchor().header()))

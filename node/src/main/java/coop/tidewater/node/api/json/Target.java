@@ -8,6 +8,8 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.poll.PollKey;
+import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.tree.Sort;
@@ -28,6 +30,9 @@ public final class Target {
     private static final int JSON_LINES = 100;
 
     private static final int JSON_ENTRIES = 1_000;
+
+    /** A bit becomes a dozen bytes. */
+    private static final int JSON_ROLL_PAGES = 64;
 
     private final QueryStringDecoder url;
 
@@ -58,7 +63,22 @@ public final class Target {
     }
 
     private Request list(Sort<Long, ?> sort, long owner) {
-        return list(sort, owner, text("from").isEmpty() ? 0 : account(text("from")));
+        return list(sort, owner, firstAccount());
+    }
+
+    private long firstAccount() {
+        return text("from").isEmpty() ? 0 : account(text("from"));
+    }
+
+    private long required(String name) {
+        require(!text(name).isEmpty(), "say which, with ?" + name + "=NUMBER");
+        return number(text(name));
+    }
+
+    private Request voters(long space) {
+        int pages = Math.clamp(parameter("limit", JSON_ROLL_PAGES), 0, JSON_ROLL_PAGES);
+        return read(
+                new Query.OfEntries<>(Sorts.VOTERS, space, RollPage.keyOf(required("roll"), firstAccount()), pages));
     }
 
     private Request claims(Sort<ClaimKey, Claim> sort, long owner) {
@@ -108,6 +128,12 @@ public final class Target {
                     case "spaces/*/listings" -> list(Sorts.LISTINGS, number(name));
                     case "accounts/*/tenants" -> list(Sorts.TENANTS, account(name));
                     case "accounts/*/accepted-tenants" -> list(Sorts.ACCEPTED_TENANTS, account(name));
+                    case "spaces/*/rolls" -> list(Sorts.ROLLS, number(name));
+                    case "spaces/*/polls" -> list(Sorts.POLLS, number(name));
+                    case "spaces/*/bylaws" -> list(Sorts.BYLAWS, number(name));
+                    case "spaces/*/voters" -> voters(number(name));
+                    case "spaces/*/ballots" ->
+                        list(Sorts.BALLOTS, number(name), new PollKey(required("poll"), firstAccount()));
                     case "accounts/*/claims" -> claims(Sorts.CLAIMS, account(name));
                     case "accounts/*/debts" -> claims(Sorts.DEBTS, account(name));
                     case "accounts/*/offers" -> claims(Sorts.OFFERS, account(name));

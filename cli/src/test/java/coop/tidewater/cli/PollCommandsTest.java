@@ -1,0 +1,79 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.user.Wallet;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Polls and elections, by the command, at private nodes. */
+@Timeout(300)
+class PollCommandsTest {
+    @Test
+    void membersDecideAndElect(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            LocalDate today = LocalDate.now(ZoneOffset.UTC);
+            network.succeeds("access officers alice bob --as steward");
+            network.succeeds("space create Members --by-invitation --as alice");
+            String opening = "poll open 1 Floors? 2 1 --coop 0 --quorum 2 --as alice --until " + today.plusDays(2);
+            assertThat(network.succeeds(opening)).contains("Roll 0: 3 voters", "as poll 1");
+            assertThat(network.fails(opening)).contains("already, as poll 1");
+            assertThat(network.fails("poll vote 1 1 2 --as alice")).contains("more than one");
+            network.succeeds("poll vote 1 1 #2 --as alice");
+            assertThat(network.fails("poll vote 1 1 #1 --as alice")).contains("cast its ballot already");
+
+            var outsider = new Wallet(folder.resolve("carol"));
+            outsider.save(network.wallet().network());
+            outsider.link(network.wallet().key("carol"), 2);
+            var terminal = new Terminal(folder);
+            for (String read : List.of("list 1", "show 1 1", "ballots 1 1", "voters 1 0")) {
+                assertThat(terminal.fails("carol", "poll " + read)).contains("shown only to");
+            }
+            terminal.succeeds("carol", "poll vote 1 1 --abstain --roll 0 --as carol");
+
+            assertThat(network.fails("election call steward 1 bob carol --as alice"))
+                    .contains("there is no roll");
+            for (String officer : List.of("alice", "bob")) {
+                network.succeeds("election bylaws steward 1 0 --quorum 2 --as " + officer);
+                network.succeeds("mandate monthly Fee alice 10 --for steward --as " + officer);
+            }
+            network.succeeds("election call steward 1 bob carol --as alice");
+            network.succeeds("poll vote 1 2 for --as alice");
+            network.succeeds("poll vote 1 2 1 --roll 0 --as bob");
+            assertThat(network.fails("election seat 1 2 --as alice")).contains("the election is open");
+
+            network.skipTo(today.plusDays(9));
+            network.succeeds("election seat 1 2 --as alice");
+            assertThat(network.succeeds("account steward --accept-old")).contains("the officers 1-95", "2-92", "HELD");
+            for (String officer : List.of("bob", "carol")) {
+                network.succeeds("mandate confirm Fee --for steward --as " + officer);
+            }
+            assertThat(network.succeeds("account steward --accept-old")).doesNotContain("HELD");
+            assertThat(network.succeeds("poll list 1")).contains("an ELECTION", "The slate has won");
+            assertThat(network.succeeds("poll ballots 1 1")).contains("0-98 [1]", "2-92 []", "have [0, 1]");
+            network.succeeds("poll show 1 1 --out @tally");
+            assertThat(network.succeeds("verify @tally")).contains("with its quorum", "2. 1: 1", "2 of the 3 voters");
+            Path tally = folder.resolve("tally");
+            Files.writeString(
+                    tally,
+                    Files.readString(tally, StandardCharsets.ISO_8859_1).replace("Floors", "Ladder"),
+                    StandardCharsets.ISO_8859_1);
+            assertThat(network.fails("verify @tally")).contains("NOT valid");
+
+            assertThat(network.fails("poll clear 1 1 --as alice")).contains("400 days");
+            assertThat(network.succeeds("poll roll 1 --coop 0 --without bob --as alice"))
+                    .contains("Roll 3: 2 voters");
+            network.succeeds("poll clear 1 3 --as alice");
+            network.succeeds("space create Board --closed --as alice");
+            assertThat(network.fails("poll roll 2 --as alice")).contains("nothing was sent");
+        }
+    }
+}

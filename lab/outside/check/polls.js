@@ -1,0 +1,140 @@
+// Rolls, polls and elections, written a second time. It keeps no tally: each is counted anew from the ballots.
+import { isDeepStrictEqual as same } from 'node:util';
+import { Access } from './access.js';
+
+export const POLL_VERDICTS = {
+  83: 'no such roll', 84: 'no such poll', 85: 'not on roll', 86: 'already voted', 87: 'poll closed', 88: 'unfit poll', 89: 'no bylaws', 90: 'not elected', 91: 'still kept',
+};
+const DAY_MILLIS = 86_400_000;
+const [SEATING_MILLIS, LONGEST_MILLIS, KEPT_MILLIS] = [14, 366, 400].map((days) => days * DAY_MILLIS);
+const ELECTION = { text: 'Shall these be the officers?', options: ['For', 'Against'], mostChoices: 1 };
+
+const votesOf = ({ question, ballots }) => question.options.map((_, place) => [...ballots.values()].filter(({ choices }) => choices.includes(place)).length);
+
+export class Polls {
+  #model;
+  #approval;
+  /** For each space, its rolls and polls by number. */
+  #items = [];
+  #bylaws = new Map();
+  #elections = [];
+
+  constructor(model, approval) {
+    [this.#model, this.#approval] = [model, approval];
+  }
+
+  shown(list, space) {
+    const polls = this.#of(space).flatMap((poll, number) => (poll?.ballots ? [{ ...poll, number }] : []));
+    if (list === 'polls') return polls.map((poll) => [poll.number, poll.question, poll.voters.size, poll.quorum, poll.closes, poll.ballots.size, votesOf(poll)]);
+    return polls.flatMap(({ number, ballots }) => [...ballots].sort(([a], [b]) => a - b).map(([voter, { choices }]) => [number, voter, choices]));
+  }
+
+  /** The model follows the keys of neither an operator nor an invitation, and those are no voters. */
+  drawRoll({ signer, space, roll: number, accounts, isLast, created, block }) {
+    const roll = number === null ? { maker: signer, voters: new Set(), isFixed: false } : this.#of(space)[number];
+    const isAPerson = (account) => this.#model.accessOf(account, block.time)?.board.areOfficers === false && !this.#model.account(account).isClosed;
+    return {
+      objections: { ...this.#asMember(signer, space), 'no such roll': roll?.maker !== signer || roll.isFixed !== false, 'its number is out of turn': created !== (number ?? this.#of(space).length) },
+      effect: () => {
+        if (number === null) this.#of(space).push(roll);
+        accounts.filter(isAPerson).forEach((account) => roll?.voters.add(account));
+        if (roll) roll.isFixed = isLast;
+      },
+    };
+  }
+
+  openPoll(asked) {
+    const { signer, space, quorum, closes, block } = asked;
+    const roll = this.#of(space)[asked.roll];
+    return {
+      objections: { ...this.#asMember(signer, space), 'no such roll': !roll?.isFixed, 'unfit poll': quorum > roll?.voters.size || closes <= block.time || closes > block.time + LONGEST_MILLIS },
+      effect: () => this.#add(asked),
+    };
+  }
+
+  castBallot({ signer, signedBy, space, poll: number, roll, choices, block }) {
+    const poll = this.#of(space)[number];
+    if (!poll?.ballots || poll.roll !== roll) return refused('no such poll');
+    return {
+      objections: {
+        'not on roll': !this.#mayVote(signer, poll, block),
+        'poll closed': block.time >= poll.closes,
+        'unfit poll': choices.length > poll.question.mostChoices || choices.some((place) => place >= poll.question.options.length),
+        'already voted': this.#model.accessOf(signer, block.time)?.keys.includes(poll.ballots.get(signer)?.key),
+      },
+      effect: () => poll.ballots.set(signer, { choices, key: signedBy }),
+    };
+  }
+
+  adoptBylaws({ signer, signedBy, account, bylaws, block }) {
+    const [roll, access] = [bylaws && this.#of(bylaws.space)[bylaws.roll], this.#model.accessOf(account, block.time)];
+    if (!access?.board.areOfficers) return refused('no vote');
+    return this.#approval({ signer, signedBy, account, motion: { kind: 'bylaws', bylaws }, block }, {
+      objections: { 'payer locked': access.isLocked, 'no such roll': bylaws && !roll?.isFixed, 'unfit poll': bylaws?.quorum > roll?.voters.size },
+      effect: () => {
+        const ends = this.#elections.filter(({ slate }) => slate.treasury === account).map(({ closes }) => closes + SEATING_MILLIS);
+        if (!same(bylaws, this.#bylaws.get(account)?.bylaws)) this.#bylaws.set(account, { bylaws, notBefore: Math.max(0, ...ends) });
+      },
+    });
+  }
+
+  callElection(asked) {
+    const { signer, space, roll, slate, block } = asked;
+    const { bylaws, notBefore } = this.#bylaws.get(slate.treasury) ?? {};
+    if (bylaws?.space !== space || bylaws.roll !== roll || !this.#model.accessOf(slate.treasury, block.time).board.areOfficers) return refused('no bylaws');
+    return {
+      objections: {
+        'not on roll': !this.#mayVote(signer, this.#of(space)[roll], block),
+        'unfit change': slate.board.trustees.some(({ account, key }) => this.#model.accessOf(account, block.time)?.keys[0] !== key),
+      },
+      effect: () => this.#elections.push(this.#add({ ...asked, bylaws, question: ELECTION, quorum: bylaws.quorum, closes: Math.max(block.time + 1_000 * bylaws.seconds, notBefore) })),
+    };
+  }
+
+  seatBoard({ space, poll: number, slate, block: { time } }) {
+    const poll = this.#of(space)[number];
+    if (!same(poll?.slate, slate)) return refused('no such poll');
+    const isWon = poll.ballots.size >= poll.quorum && votesOf(poll)[0] > poll.ballots.size / 2;
+    return {
+      objections: { 'not elected': !isWon || time < poll.closes || time >= poll.closes + SEATING_MILLIS || poll.isVoid },
+      effect: () => {
+        const { keys, mandates } = this.#model.accessOf(slate.treasury, time);
+        const held = mandates.filter(({ kind }) => kind === 'monthly').map((rent) => ({ ...rent, isHeld: true }));
+        this.#model.account(slate.treasury).access = Object.assign(new Access(), { keys, board: slate.board, mandates: held });
+        this.#bylaws.set(slate.treasury, { bylaws: poll.bylaws, notBefore: 0 });
+        for (const election of this.#elections) election.isVoid ||= election.slate.treasury === slate.treasury;
+      },
+    };
+  }
+
+  /** None of the recorder's is so large that it takes two. */
+  clearPoll({ signer, space, number, block }) {
+    const item = this.#of(space)[number];
+    if (!item) return refused('no such poll');
+    const isUsed = [...this.#of(space), ...[...this.#bylaws.values()].map(({ bylaws }) => bylaws)].some((user) => user?.space === space && user.roll === number);
+    return {
+      objections: { 'still kept': item.maker !== signer || isUsed || block.time < item.closes + (item.ballots?.size ? KEPT_MILLIS : 0) },
+      effect: () => (this.#of(space)[number] = null),
+    };
+  }
+
+  #add({ signer, space, roll, question, quorum, closes, slate, bylaws }) {
+    const poll = { maker: signer, space, roll, question, quorum, closes, slate, bylaws, voters: new Set(this.#of(space)[roll]?.voters), ballots: new Map() };
+    this.#of(space).push(poll);
+    return poll;
+  }
+
+  #mayVote(account, roll, { time }) {
+    return roll?.voters.has(account) && !this.#model.accessOf(account, time).board.areOfficers;
+  }
+
+  #asMember(account, space) {
+    return { 'not in space': !(this.#model.spaces[space].roles.get(account) > 0) };
+  }
+
+  #of(space) {
+    return (this.#items[space] ??= []);
+  }
+}
+
+const refused = (reason) => ({ objections: { [reason]: true }, effect: () => {} });

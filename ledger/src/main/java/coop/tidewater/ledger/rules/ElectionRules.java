@@ -1,0 +1,140 @@
+package coop.tidewater.ledger.rules;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Electorate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.poll.Constitution;
+import coop.tidewater.protocol.poll.Poll;
+import coop.tidewater.protocol.poll.Question;
+import coop.tidewater.protocol.poll.Roll;
+import coop.tidewater.protocol.poll.Slate;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.Optional;
+
+/**
+ * How members replace a treasury's officers. No one person can: a quorum of officers has adopted the roll, the quorum and the length,
+ * whoever calls an election chooses only the slate, and that needs more than half of at least two ballots.
+ */
+record ElectionRules(
+        Records records,
+        Trees trees,
+        Meter meter,
+        RollRules rolls,
+        PollBook polls,
+        AccessRules accessRules,
+        Electorate electorate) {
+    Verdict adopt(ActingAccount officer, long treasury, Optional<Bylaws> bylaws) {
+        if (!trees.hasAccount(treasury)) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        Access access = electorate.accessOf(treasury);
+        if (!access.board().areOfficers() || access.board().placeOf(officer.number()) < 0) {
+            return Verdict.NO_VOTE;
+        }
+        if (access.isLocked()) {
+            return Verdict.PAYER_LOCKED;
+        }
+        Verdict verdict = bylaws.map(given -> check(treasury, given)).orElse(Verdict.DONE);
+        if (verdict == Verdict.DONE) {
+            verdict = accessRules.approve(officer, treasury, new Motion.OfBylaws(bylaws));
+        }
+        if (verdict == Verdict.DONE) {
+            write(treasury, constitutionOf(treasury).orElse(Constitution.NONE).amended(bylaws));
+        }
+        return verdict;
+    }
+
+    private Verdict check(long treasury, Bylaws bylaws) {
+        Optional<Roll> roll = records.spaces()
+                .get(bylaws.space())
+                .flatMap(_ -> rolls.find(bylaws.space(), bylaws.roll(), Roll.Stage.FIXED));
+        if (roll.isEmpty()) {
+            return Verdict.NO_SUCH_ROLL;
+        }
+        if (bylaws.quorum() > roll.get().size()) {
+            return Verdict.UNFIT_POLL;
+        }
+        boolean hasRoom = constitutionOf(treasury).isPresent()
+                || meter.limitsOf(records.accounts().get(treasury).orElseThrow())
+                        .allow(Prices.BYLAWS_BYTES);
+        return hasRoom ? Verdict.DONE : Verdict.OVER_BUDGET;
+    }
+
+    Outcome call(ActingAccount voter, Operation.CallElection asked) {
+        Slate slate = asked.slate();
+        Constitution constitution =
+                trees.of(Sorts.BYLAWS, asked.space()).get(slate.treasury()).orElse(Constitution.NONE);
+        Bylaws bylaws = constitution.bylaws().orElse(null);
+        if (bylaws == null
+                || bylaws.roll() != asked.roll()
+                || !electorate.accessOf(slate.treasury()).board().areOfficers()) {
+            return Outcome.of(Verdict.NO_BYLAWS);
+        }
+        if (!rolls.entitles(asked.space(), asked.roll(), voter)) {
+            return Outcome.of(Verdict.NOT_ON_ROLL);
+        }
+        if (!slate.board().trustees().stream().allMatch(electorate::isFirstKey)) {
+            return Outcome.of(Verdict.UNFIT_CHANGE);
+        }
+        long closesMillis = Math.max(electorate.timeMillis() + 1000 * bylaws.seconds(), constitution.notBeforeMillis());
+        Outcome outcome = polls.add(
+                voter.number(),
+                new Operation.OpenPoll(
+                        asked.space(), asked.roll(), Question.OF_ELECTION, bylaws.quorum(), closesMillis),
+                Optional.of(new Poll.Contest(slate, bylaws, constitution.term())));
+        outcome.created()
+                .ifPresent(number -> write(
+                        slate.treasury(),
+                        constitution.calling(
+                                trees.of(Sorts.POLLS, asked.space()).get(number).orElseThrow())));
+        return outcome;
+    }
+
+    Verdict seat(Operation.SeatBoard asked) {
+        Optional<Poll> poll = trees.of(Sorts.POLLS, asked.space()).get(asked.poll());
+        Poll.Contest contest = poll.flatMap(Poll::election).orElse(null);
+        if (contest == null || !contest.slate().equals(asked.slate())) {
+            return Verdict.NO_SUCH_POLL;
+        }
+        long treasury = asked.slate().treasury();
+        long nowMillis = electorate.timeMillis();
+        Constitution constitution = constitutionOf(treasury).orElse(Constitution.NONE);
+        if (!poll.orElseThrow().isWonAt(nowMillis)
+                || nowMillis >= poll.orElseThrow().seatingEndsMillis()
+                || contest.term() != constitution.term()) {
+            return Verdict.NOT_ELECTED;
+        }
+        accessRules.storePrepaid(
+                treasury,
+                electorate.accessOf(treasury).underElected(asked.slate().board()));
+        write(treasury, constitution.seatingUnder(contest.bylaws()));
+        return Verdict.DONE;
+    }
+
+    /** In the treasury's tree, and in that of the space for the voters. Without bylaws it is kept only while an election needs its term. */
+    private void write(long treasury, Constitution changed) {
+        Optional<Constitution> before = constitutionOf(treasury);
+        Optional<Constitution> after = Optional.of(changed)
+                .filter(kept -> kept.bylaws().isPresent() || kept.busyUntilMillis() > electorate.timeMillis());
+        before.flatMap(Constitution::bylaws).ifPresent(old -> {
+            trees.of(Sorts.BYLAWS, old.space()).remove(treasury);
+            rolls.addUses(old.space(), old.roll(), -1);
+        });
+        changed.bylaws().ifPresent(next -> {
+            trees.of(Sorts.BYLAWS, next.space()).put(treasury, changed);
+            rolls.addUses(next.space(), next.roll(), 1);
+        });
+        trees.of(Sorts.CONSTITUTION, treasury).set(true, after);
+        meter.hold(
+                treasury,
+                Prices.BYLAWS_BYTES * (after.stream().count() - before.stream().count()));
+    }
+
+    private Optional<Constitution> constitutionOf(long treasury) {
+        return trees.of(Sorts.CONSTITUTION, treasury).get(true);
+    }
+}

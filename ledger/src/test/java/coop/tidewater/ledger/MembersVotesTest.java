@@ -1,0 +1,417 @@
+package coop.tidewater.ledger;
+
+import static coop.tidewater.protocol.action.Verdict.ALREADY_VOTED;
+import static coop.tidewater.protocol.action.Verdict.APPROVED;
+import static coop.tidewater.protocol.action.Verdict.DONE;
+import static coop.tidewater.protocol.action.Verdict.NOT_ELECTED;
+import static coop.tidewater.protocol.action.Verdict.NOT_ON_ROLL;
+import static coop.tidewater.protocol.action.Verdict.NO_BYLAWS;
+import static coop.tidewater.protocol.action.Verdict.NO_SUCH_POLL;
+import static coop.tidewater.protocol.action.Verdict.NO_SUCH_ROLL;
+import static coop.tidewater.protocol.action.Verdict.STILL_KEPT;
+import static coop.tidewater.protocol.action.Verdict.UNFIT_POLL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.poll.Poll;
+import coop.tidewater.protocol.poll.PollKey;
+import coop.tidewater.protocol.poll.Question;
+import coop.tidewater.protocol.poll.Slate;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.tree.Sorts;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Polls, and the election of a treasury's officers. */
+class MembersVotesTest {
+    private static final long SPACE = Town.COMMONS;
+    private static final long CHAIR = 1;
+    private static final long TREASURY = 11;
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final int FOR = 0;
+    private static final int AGAINST = 1;
+    private static final Question ROOF = new Question("Roof?", List.of("Tiles", "Slate", "Tin"), 2);
+
+    private final Town town = new Town();
+    private final Ledger ledger = town.open();
+
+    @Test
+    void eachVoterHasOneBallotUntilItCloses() {
+        long poll = open(draw(3, 4, 5, 6));
+
+        assertThat(List.of(
+                        vote(3, poll, 0, 2),
+                        vote(3, poll, 1),
+                        vote(7, poll, 1),
+                        vote(4, poll, 0, 1, 2),
+                        vote(4, poll, 3),
+                        vote(4, poll)))
+                .containsExactly(DONE, ALREADY_VOTED, NOT_ON_ROLL, UNFIT_POLL, UNFIT_POLL, DONE);
+        assertThat(perform(7, new Operation.CastBallot(SPACE, poll, draw(7), List.of(1))))
+                .isEqualTo(NO_SUCH_POLL);
+        town.pass(HOUR_MILLIS - 1);
+        assertThat(vote(5, poll, 2)).isEqualTo(DONE);
+        town.pass(1);
+        assertThat(vote(6, poll, 1)).isEqualTo(Verdict.POLL_CLOSED);
+        assertThat(poll(poll).count()).isEqualTo(new Poll.Count(3, List.of(1L, 0L, 2L), false));
+    }
+
+    @Test
+    void onlyItsKeeperAddsToARollAndOnlyUntilItIsFixed() {
+        long roll = create(CHAIR, new Operation.DrawRoll(SPACE, OptionalLong.empty(), List.of(3L), false));
+        var more = new Operation.DrawRoll(SPACE, OptionalLong.of(roll), List.of(3L, 4L), true);
+
+        assertThat(List.of(
+                        perform(CHAIR, opening(roll, 1)),
+                        perform(2, more),
+                        perform(9, more),
+                        perform(CHAIR, new Operation.DrawRoll(SPACE, OptionalLong.of(roll), List.of(99L), false)),
+                        perform(CHAIR, more),
+                        perform(CHAIR, more),
+                        perform(CHAIR, opening(roll, 3)),
+                        perform(CHAIR, opening(roll, 2))))
+                .containsExactly(
+                        NO_SUCH_ROLL,
+                        NO_SUCH_ROLL,
+                        Verdict.NOT_IN_SPACE,
+                        Verdict.NO_SUCH_ACCOUNT,
+                        DONE,
+                        NO_SUCH_ROLL,
+                        UNFIT_POLL,
+                        DONE);
+        long closed = create(CHAIR, new Operation.CreateClosedSpace("Board", false));
+        assertThat(perform(CHAIR, new Operation.DrawRoll(closed, OptionalLong.empty(), List.of(3L), true)))
+                .isEqualTo(Verdict.WRONG_SEAL);
+    }
+
+    @Test
+    void aRollHasNoAccountThatAStewardCouldStillTake() {
+        makeTreasury();
+        long lapsed = offer("lapsed", 1);
+        long waiting = offer("waiting", 100);
+        town.pass(1_000);
+        close(5);
+
+        long roll = draw(4, 5, TREASURY, Town.operator(0), lapsed, waiting);
+
+        assertThat(Town.list(ledger, Sorts.VOTERS, SPACE, new PollKey(roll, 0)).entrySet().stream()
+                        .flatMap(page -> page.getValue().accounts(page.getKey())))
+                .containsExactly(4L);
+    }
+
+    @Test
+    void nobodyLosesTheirVoteMeanwhile() {
+        long poll = open(draw(3, 4, 5, TREASURY));
+        perform(CHAIR, new Operation.Expel(SPACE, 3, true));
+        town.vote(ledger, new Change.SetFrozen(4, true));
+        close(5);
+        makeTreasury();
+
+        assertThat(List.of(vote(3, poll, 0), vote(4, poll, 0), vote(5, poll, 0), vote(TREASURY, poll, 0)))
+                .containsExactly(DONE, DONE, DONE, NOT_ON_ROLL);
+    }
+
+    @Test
+    void aRecoveredAccountReplacesTheThiefsBallot() {
+        long poll = open(draw(3, 4));
+        SigningKey stolen = Town.key("stolen");
+        perform(3, new Operation.AddKey(NewKey.forRotation(stolen, 3)));
+        town.attempt(
+                ledger,
+                3,
+                stolen,
+                new Operation.CastBallot(SPACE, poll, poll(poll).roll(), List.of(0, 1)));
+        assertThat(vote(3, poll, 2)).isEqualTo(ALREADY_VOTED);
+
+        town.attempt(ledger, 3, stolen, new Operation.Vote(3, new Motion.Revoke(stolen.publicKey())));
+
+        assertThat(List.of(vote(3, poll, 2), vote(3, poll, 0))).containsExactly(DONE, ALREADY_VOTED);
+        assertThat(poll(poll).count()).isEqualTo(new Poll.Count(1, List.of(0L, 0L, 1L), false));
+    }
+
+    @Test
+    void ballotsAreKeptAndThenAllTheirMemoryComesBack() {
+        int voters = Operation.ClearPoll.MAX_ENTRIES + 6;
+        long first = Town.operator(4);
+        applyAll(LongStream.range(0, voters)
+                .mapToObj(recruit ->
+                        unsigned(Town.STEWARD, Town.keyOf(Town.STEWARD).publicKey(), Town.enrolment(recruit))));
+        long before = memoryOf(CHAIR);
+        long roll = create(
+                CHAIR,
+                new Operation.DrawRoll(
+                        SPACE,
+                        OptionalLong.empty(),
+                        LongStream.range(first, first + 1_000).boxed().toList(),
+                        false));
+        perform(
+                CHAIR,
+                new Operation.DrawRoll(
+                        SPACE,
+                        OptionalLong.of(roll),
+                        LongStream.range(first + 900, first + voters).boxed().toList(),
+                        true));
+        long poll = open(roll);
+        applyAll(LongStream.range(0, voters)
+                .mapToObj(recruit -> unsigned(
+                        first + recruit,
+                        Town.recruitsKey(recruit),
+                        new Operation.CastBallot(SPACE, poll, roll, List.of(1)))));
+        assertThat(List.of(poll(poll).voters(), poll(poll).count().ballots())).containsOnly((long) voters);
+        assertThat(memoryOf(CHAIR) - before).isGreaterThan(20L * voters);
+
+        town.pass(poll(poll).keptUntilMillis() - town.nowMillis() - 1);
+        assertThat(List.of(clear(CHAIR, poll), clear(CHAIR, roll))).containsOnly(STILL_KEPT);
+        town.pass(1);
+        assertThat(List.of(
+                        clear(2, poll),
+                        clear(CHAIR, poll),
+                        clear(CHAIR, roll),
+                        clear(CHAIR, poll),
+                        clear(2, roll),
+                        clear(CHAIR, roll),
+                        clear(CHAIR, poll)))
+                .containsExactly(STILL_KEPT, DONE, STILL_KEPT, DONE, STILL_KEPT, DONE, NO_SUCH_POLL);
+        assertThat(memoryOf(CHAIR)).isEqualTo(before);
+        assertThat(Town.list(ledger, Sorts.BALLOTS, SPACE, new PollKey(0, 0))).isEmpty();
+        assertThat(draw(3)).isGreaterThan(poll);
+    }
+
+    @Test
+    void anElectionEndsWhatTheOldBoardApproved() {
+        long roll = adoptBylaws();
+        PublicKey key = Town.keyOf(TREASURY).publicKey();
+        var bonus = new PaymentRun("Bonus", List.of(new Operation.Transfer(1, 50)));
+        for (Mandate mandate : List.of(
+                new Mandate.ForRun(key, bonus.id(), 50),
+                new Mandate.Allowance(key, "Petty", 1, 9),
+                new Mandate.Monthly(key, "Fee", 1, 9, 0))) {
+            List.of(1L, 2L)
+                    .forEach(officer -> perform(officer, new Operation.Vote(TREASURY, new Motion.Grant(mandate))));
+        }
+        long election = won(roll, slate(3, 4, 5, 6, 7, 8, 9, 10));
+        perform(2, new Operation.Vote(TREASURY, Motion.HALT));
+        assertThat(seat(election)).isEqualTo(NOT_ELECTED);
+        town.pass(HOUR_MILLIS);
+
+        assertThat(perform(3, new Operation.SeatBoard(SPACE, election, slate(3, 4))))
+                .isEqualTo(NO_SUCH_POLL);
+        assertThat(List.of(seat(election), seat(election))).containsExactly(DONE, NOT_ELECTED);
+        var invoice = new Operation.PayFrom(TREASURY, new Operation.PayRequest(1, 5, "No. 1", 0));
+        assertThat(List.of(
+                        perform(TREASURY, bonus.batch(0)),
+                        perform(1, invoice),
+                        perform(1, new Operation.Collect(TREASURY, "Fee", 1, 9)),
+                        perform(9, invoice),
+                        perform(10, invoice)))
+                .containsExactly(Verdict.NO_MANDATE, Verdict.NO_MANDATE, Verdict.MANDATE_HELD, APPROVED, DONE);
+        List.of(9L, 10L)
+                .forEach(officer -> perform(
+                        officer,
+                        new Operation.Vote(TREASURY, new Motion.Grant(new Mandate.Monthly(key, "Fee", 1, 9, 0)))));
+        assertThat(perform(1, new Operation.Collect(TREASURY, "Fee", 1, 9))).isEqualTo(DONE);
+    }
+
+    @Test
+    void nobodySeizesATreasuryAlone() {
+        long roll = adoptBylaws();
+        long puppets = draw(Town.STEWARD, 9, 10);
+        var rigged = new Operation.AdoptBylaws(TREASURY, Optional.of(new Bylaws(SPACE, puppets, 2, 1)));
+        assertThat(List.of(
+                        perform(Town.STEWARD, rigged),
+                        perform(TREASURY, rigged),
+                        perform(1, rigged),
+                        perform(9, new Operation.CallElection(SPACE, puppets, slate(9, 10))),
+                        perform(9, new Operation.CallElection(SPACE, roll, slate(9, 10)))))
+                .containsExactly(Verdict.NO_VOTE, Verdict.NO_VOTE, APPROVED, NO_BYLAWS, NOT_ON_ROLL);
+
+        long unattended = call(roll, slate(3, 9));
+        vote(3, unattended, FOR);
+        vote(4, unattended, FOR);
+        long tied = call(roll, slate(3, 9));
+        assertThat(List.of(vote(3, tied, FOR), vote(4, tied, FOR), vote(5, tied), vote(6, tied, AGAINST)))
+                .containsOnly(DONE);
+        town.pass(HOUR_MILLIS);
+
+        assertThat(List.of(seat(unattended), seat(tied))).containsOnly(NOT_ELECTED);
+    }
+
+    @Test
+    void theOldBoardCannotOvertakeAnElection() {
+        long roll = adoptBylaws();
+        long members = won(roll, slate(5, 6));
+        long clique = draw(1, 2);
+        adopt(Optional.of(new Bylaws(SPACE, clique, 2, 1)));
+        long rival = create(1, new Operation.CallElection(SPACE, clique, slate(1, 2)));
+        assertThat(List.of(vote(1, rival, FOR), vote(2, rival, FOR))).containsOnly(DONE);
+        adopt(Optional.empty());
+        town.pass(HOUR_MILLIS + Poll.SEATING.toMillis() - 1);
+
+        assertThat(List.of(seat(rival), seat(members))).containsExactly(NOT_ELECTED, DONE);
+        town.pass(1);
+        assertThat(List.of(
+                        seat(rival),
+                        perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))),
+                        perform(3, new Operation.CallElection(SPACE, roll, slate(1, 2)))))
+                .containsExactly(NOT_ELECTED, NO_BYLAWS, DONE);
+    }
+
+    @Test
+    void aVictoryLapsesAndEndedBylawsGiveTheirMemoryBack() {
+        long election = won(adoptBylaws(), slate(5, 6));
+        town.pass(HOUR_MILLIS + Poll.SEATING.toMillis());
+        adopt(Optional.empty());
+
+        assertThat(seat(election)).isEqualTo(NOT_ELECTED);
+        Access access =
+                Town.read(ledger, new Query.OfAccount(TREASURY)).orElseThrow().accessAt(0);
+        assertThat(memoryOf(TREASURY)).isEqualTo(Prices.of(access));
+    }
+
+    @Test
+    void fifteenMayBeOfficersAndSevenGuardians() {
+        List<Board.Trustee> sixteen =
+                AccessTest.trustees(LongStream.range(0, 16).toArray());
+
+        assertThat(Board.ofOfficers(sixteen.subList(0, 15), 8).trustees()).hasSize(15);
+        assertThatThrownBy(() -> Board.ofOfficers(sixteen, 8)).isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> Board.ofGuardians(sixteen.subList(0, 8), 2, Duration.ofDays(1)))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    private void makeTreasury() {
+        perform(
+                TREASURY,
+                new Operation.Vote(TREASURY, new Motion.Appoint(slate(1, 2).board())));
+    }
+
+    /** Gives their roll. */
+    private long adoptBylaws() {
+        makeTreasury();
+        long roll = draw(3, 4, 5, 6, 7);
+        adopt(Optional.of(new Bylaws(SPACE, roll, 3, HOUR_MILLIS / 1000)));
+        return roll;
+    }
+
+    private void adopt(Optional<Bylaws> bylaws) {
+        var adoption = new Operation.AdoptBylaws(TREASURY, bylaws);
+        assertThat(List.of(perform(1, adoption), perform(2, adoption))).containsExactly(APPROVED, DONE);
+    }
+
+    private static Slate slate(long... officers) {
+        return new Slate(TREASURY, Board.ofOfficers(AccessTest.trustees(officers), 2));
+    }
+
+    private long call(long roll, Slate slate) {
+        return create(3, new Operation.CallElection(SPACE, roll, slate));
+    }
+
+    private long won(long roll, Slate slate) {
+        long election = call(roll, slate);
+        assertThat(List.of(vote(3, election, FOR), vote(4, election, FOR), vote(5, election, AGAINST)))
+                .containsOnly(DONE);
+        return election;
+    }
+
+    private Verdict seat(long election) {
+        return perform(
+                8,
+                new Operation.SeatBoard(
+                        SPACE, election, poll(election).election().orElseThrow().slate()));
+    }
+
+    private long offer(String name, long seconds) {
+        return create(
+                Town.STEWARD,
+                new Operation.OfferAccount(NewKey.forEnrolment(Town.key(name)), seconds, OptionalLong.empty()));
+    }
+
+    private void close(long account) {
+        perform(
+                account,
+                new Operation.Vote(
+                        account,
+                        new Motion.Grant(
+                                new Mandate.Departure(Town.keyOf(account).publicKey(), OptionalInt.empty()))));
+        assertThat(perform(account, new Depart(account, OptionalInt.empty()))).isEqualTo(DONE);
+    }
+
+    private long draw(long... accounts) {
+        return create(
+                CHAIR,
+                new Operation.DrawRoll(
+                        SPACE,
+                        OptionalLong.empty(),
+                        LongStream.of(accounts).boxed().toList(),
+                        true));
+    }
+
+    private Operation opening(long roll, long quorum) {
+        return new Operation.OpenPoll(SPACE, roll, ROOF, quorum, town.nowMillis() + HOUR_MILLIS);
+    }
+
+    private long open(long roll) {
+        return create(CHAIR, opening(roll, 2));
+    }
+
+    private Verdict vote(long voter, long poll, Integer... choices) {
+        return perform(voter, new Operation.CastBallot(SPACE, poll, poll(poll).roll(), List.of(choices)));
+    }
+
+    private Verdict clear(long signer, long number) {
+        return perform(signer, new Operation.ClearPoll(SPACE, number));
+    }
+
+    private Poll poll(long number) {
+        return Town.read(ledger, new Query.OfEntry<>(Sorts.POLLS, SPACE, number))
+                .orElseThrow();
+    }
+
+    private Action unsigned(long signer, PublicKey key, Operation operation) {
+        return town.unsigned(signer, key, town.nextNumber(signer), Action.NO_EXPIRY, operation);
+    }
+
+    /** After a second, which has touches enough. */
+    private void applyAll(Stream<Action> actions) {
+        town.pass(1_000);
+        ledger.certify(Town.certified(town.applyUnchecked(ledger, actions.toList())));
+    }
+
+    private long memoryOf(long account) {
+        return Town.read(ledger, new Query.OfAccount(account))
+                .orElseThrow()
+                .usage()
+                .of(Quota.MEMORY);
+    }
+
+    private long create(long signer, Operation operation) {
+        return town.perform(ledger, signer, operation).created().orElseThrow();
+    }
+
+    private Verdict perform(long signer, Operation operation) {
+        return town.perform(ledger, signer, operation).verdict();
+    }
+}
