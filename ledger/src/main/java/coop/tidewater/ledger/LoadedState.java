@@ -54,41 +54,19 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
         return chain;
     }
 
-    private boolean isInAnOlderVersion() {
+    boolean isInAnOlderVersion() {
         return chain.newest().nextRoster().version() < Version.oldest();
     }
 
     /** Goes on to the newest certified block on the disk, and syncs. */
     void replayOwnBlocks(History history) {
         try {
-            for (var next = nextBlockIn(history); next.isPresent(); next = nextBlockIn(history)) {
-                BlockMaker.Link link = replay(next.get());
-                archivist.republish(new Receipts(next.get().certified(), link.outcomes()), link);
-            }
-        } catch (NotHeldException afterRepair) {
+ new OwnBlocks(this, history).replay();
+ } catch (NotHeldException afterRepair) {
             // The newest page of posts is being fetched anew. Peers have it, and the blocks from here on.
         }
         archivist.sync();
     }
 
-    private BlockMaker.Link replay(Block block) {
-        Committee signers = chain.committee();
-        BlockHeader last = chain.newest().header();
-        try {
-            return chain.takeCertified(chain.replay(block).header());
-        } catch (MalformedException | DivergenceException e) {
-            boolean isAsCertified = block.header()
-                            .previous()
-                            .equals(last.hash(archivist.checkpoint().network()))
-                    && block.hasItsBody()
-                    && signers.certifies(block.certified());
-            throw StoreException.notReplayed(last.height() + 1, isAsCertified, e);
-        }
-    }
-
-    private Optional<Block> nextBlockIn(History history) {
-        return isInAnOlderVersion()
-                ? Optional.empty()
-                : history.block(chain.newest().header().height() + 1);
-    }
+    
 }

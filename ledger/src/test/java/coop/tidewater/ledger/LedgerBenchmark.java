@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.store.WriteBehind;
 import com.sun.management.OperatingSystemMXBean;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.FoundingFiles;
@@ -55,11 +56,14 @@ import java.util.stream.Stream;
  * LedgerBenchmark run FOLDER ACTIONS_PER_BLOCK SECONDS READS_PER_SECOND
  * LedgerBenchmark pay FOLDER BATCHES_PER_BLOCK
  * LedgerBenchmark return FOLDER SECONDS_AWAY
+ * LedgerBenchmark replay FOLDER
+ * LedgerBenchmark open FOLDER
  * </pre>
  *
  * A run ends without closing the ledger, so the next starts as after a crash. The mix and the skews are those of the payout in
  * workloads/peak.json; {@code -Dsteady=true} takes its everyday mix. With {@code -Duniform=true} members are drawn uniformly, which is the worst case for the tree.
  * With {@code -Dliars=99} so many more nodes each add 40 joins of any space to every block, and {@code -Dprefetch=false} fetches no pages ahead.
+ * With {@code -Doverlap=0} a replay finishes each block before it decodes the next.
  */
 final class LedgerBenchmark {
     private static final int RATE = Integer.getInteger("rate", 40_000);
@@ -75,6 +79,7 @@ final class LedgerBenchmark {
     private static final int LIARS = Integer.getInteger("liars", 0);
     private static final int JOINS_PER_LIAR = 40;
     private static final boolean PREFETCHES = !"false".equals(System.getProperty("prefetch"));
+    private static final int OVERLAP = Integer.getInteger("overlap", 1);
     private static final int SPACES = 30_000;
     private static final int TREASURIES = 300;
     private static final int BODY_BYTES = Integer.getInteger("bodyBytes", 189);
@@ -114,6 +119,7 @@ final class LedgerBenchmark {
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[1]);
         long start = System.nanoTime();
+        long cpuBefore = processCpuNanos();
         if (arguments[0].equals("found")) {
             found(folder, Integer.parseInt(arguments[2]), Double.parseDouble(arguments[3]));
             System.out.printf("founded in %.1f s%n", (System.nanoTime() - start) / 1e9);
@@ -121,6 +127,10 @@ final class LedgerBenchmark {
         }
         Genesis genesis = Genesis.fromBytes(Files.readAllBytes(folder.resolve("genesis")));
         RocksStore store = RocksStore.open(folder.resolve("ledger"));
+        if (arguments[0].equals("replay")) {
+            replay(genesis, store, folder);
+            Runtime.getRuntime().halt(0);
+        }
         store.foundFrom(new FoundingFiles(folder.resolve("founding")));
         Ledger ledger = Ledger.open(
                 genesis,
@@ -129,14 +139,14 @@ final class LedgerBenchmark {
                         Thread.ofPlatform().name("disk").factory()),
                 CADENCE);
         System.out.printf(
-                "opened in %.1f s at position %d%n",
-                (System.nanoTime() - start) / 1e9, ledger.applied().position());
+                "opened in %.1f s and %.1f core-seconds, at position %d%n",
+                (System.nanoTime() - start) / 1e9, (processCpuNanos() - cpuBefore) / 1e9, ledger.applied().position());
         var benchmark = new LedgerBenchmark(ledger);
         if (arguments[0].equals("pay")) {
             IntStream.range(0, 2).forEach(month -> benchmark.payEveryone(Integer.parseInt(arguments[2])));
         } else if (arguments[0].equals("return")) {
             benchmark.bringBack(folder, Integer.parseInt(arguments[2]));
-        } else {
+        } else if (arguments[0].equals("run")) {
             benchmark.run(
                     Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
         }
@@ -281,25 +291,36 @@ final class LedgerBenchmark {
                 bytes, takingNanos / 1e9, lastNanos / 1e9);
         away.sync();
         System.out.printf("%.1f core-seconds, with the donor's%n", (processCpuNanos() - cpuBefore) / 1e9);
-        replayInto(Ledger.open(ledger.genesis(), folder.resolve("founding"), folder.resolve("replaying")));
-    }
+        }
 
-    /** The other way back, for comparison. */
-    private void replayInto(Ledger away) {
+    /** The other way back: a second ledger replays the blocks of earlier runs, in a JVM that has compiled nothing yet. */
+    private static void replay(Genesis genesis, RocksStore source, Path folder) {
+        var history = new History(genesis, new WriteBehind(source, Runnable::run));
+        var blocks = new ArrayDeque<BlockToReplay>();
+        history.blocks(1, Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE).forEach(block -> blocks.add(new BlockToReplay(block)));
+        Ledger away = Ledger.open(genesis, folder.resolve("founding"), folder.resolve("replaying"));
+        Map<String, Long> threadsBefore = cpuNanosByThread();
         long cpuBefore = processCpuNanos();
         long start = System.nanoTime();
-        long bytes = 0;
-        for (long height = 1; height <= ledger.applied().height(); height++) {
-            for (var block : ledger.blocks(height, 1)) {
-                bytes += block.body().length;
-                away.replay(block);
+        var unfinished = new ArrayDeque<Runnable>();
+        while (!blocks.isEmpty()) {
+            BlockToReplay block = blocks.remove();
+            blocks.stream().limit(OVERLAP).forEach(BlockToReplay::decodeAhead);
+            BegunBlock begun = away.begin(block);
+            unfinished.add(() -> {
+                begun.finish();
                 away.certify(block.certified());
+            });
+            if (unfinished.size() > OVERLAP) {
+                unfinished.remove().run();
             }
         }
-        away.sync();
+        unfinished.forEach(Runnable::run);
+        long actions = away.applied().position();
         System.out.printf(
-                "replaying instead: %d bytes, %.1f s, %.1f core-seconds%n",
-                bytes, (System.nanoTime() - start) / 1e9, (processCpuNanos() - cpuBefore) / 1e9);
+                "replayed %d actions, %.0f a second, in %.1f core-seconds%n",
+                actions, actions * 1e9 / (System.nanoTime() - start), (processCpuNanos() - cpuBefore) / 1e9);
+        reportThreads(threadsBefore, 0, actions);
     }
 
     private record Timings(long[] applyNanos, long[] certifyNanos, long makingNanos) {}
@@ -483,7 +504,7 @@ final class LedgerBenchmark {
         noteThreads();
         var nanos = new TreeMap<String, Long>();
         CPU_NANOS.forEach((thread, own) -> Stream.of("main", "ForkJoin", "prefetch", "disk")
-                .filter(thread::startsWith)
+                .filter(thread::contains)
                 .forEach(name -> nanos.merge(name, own, Long::sum)));
         return nanos;
     }

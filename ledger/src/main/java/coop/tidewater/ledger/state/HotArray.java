@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import org.jspecify.annotations.Nullable;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -47,6 +48,9 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private final ChangeStamps stamps;
 
     private final Queue<Sealed> uncertified = new ArrayDeque<>();
+    /** Of the newest sealed block. Until it is done, other threads are changing the tree. */
+    private @Nullable ForkJoinTask<Hash> hashing;
+
     private OpenRecords<T> open;
     private long count;
     private long certifiedCount;
@@ -68,10 +72,10 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             if (records.size() > 0 && records.key(records.size() - 1) != cells.size() + records.size() - 1L) {
                 throw new NotHeldException("its state");
             }
-            ForkJoinTask<Hash> hashing = begin(records, tree::load);
+            ForkJoinTask<Hash> root = begin(records, tree::load);
             cells.append(records);
             stamps.grow(cells.size());
-            hashing.join();
+            root.join();
         });
         this.count = cells.size();
         this.certifiedCount = count;
@@ -121,8 +125,15 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     }
 
     void clear() {
+        awaitHashing();
         count = 0;
         tree.clear();
+    }
+
+    private void awaitHashing() {
+        if (hashing != null) {
+            hashing.join();
+        }
     }
 
     /** Only for speed: the first so many of these are about to be used, and those that were used so far mostly will not be again. It overwrites the array. */
@@ -131,14 +142,17 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         open.prefetch(numbers, howMany);
     }
 
-    /** Closes the open block. Many changes are hashed on other threads, until the result is asked for. */
+    /** Closes the open block. Many changes are hashed on other threads, until the result is asked for or the next block is sealed. */
     Supplier<StateSummary.Extent> seal() {
         Run changes = open.changes(table, count);
+        awaitHashing();
         ForkJoinTask<Hash> root = begin(changes, tree::apply);
+        hashing = root;
+        long sealedCount = count;
         uncertified.add(new Sealed(changes, count));
         stamps.advance();
         open = openBlock(open.size() + open.size() / 8);
-        return () -> new StateSummary.Extent(count, root.join());
+        return () -> new StateSummary.Extent(sealedCount, root.join());
     }
 
     /** What has stayed of a record from so many blocks after the state was loaded until now. */

@@ -10,13 +10,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * A tree at the newest applied block, for the next root, with an undo log through which readers see it at the newest certified one.
- * They may read while a block is applied, but not during any other change.
+ * They may read while a block is applied, but not during any other change. An earlier block may be certified meanwhile.
  */
 public final class VersionedTree {
     private record Uncertified(long size, boolean hasOldNodes) {}
 
     private final DenseTree applied;
-    private final Queue<Uncertified> uncertified = new ArrayDeque<>();
+    private final Queue<Uncertified> uncertified = new ConcurrentLinkedQueue<>();
     private final Queue<OldNodes> undoLog = new ConcurrentLinkedQueue<>();
     private long certifiedSize;
 
