@@ -11,14 +11,11 @@ import coop.tidewater.protocol.block.BlockHeader;
  * @param stateActions if it gains nothing by replaying, it skips as few as this: what takes as long as a snapshot of its state
  */
 public record ReplayLimit(long actions, long blocks, int stuckMillis, long stateActions) {
-    /** A snapshot takes as much of the processor as replaying so many actions for each account, and half as much of the link. */
-    private static final double ACTIONS_PER_ACCOUNT = 0.7;
+    /** A snapshot takes as long as fetching and replaying about so many actions for each account. */
+    private static final double ACTIONS_PER_ACCOUNT = 0.5;
 
-    /** A node that gains nothing is mostly short of its link. */
-    private static final double ACTIONS_PER_ACCOUNT_IF_FUTILE = 0.5;
-
-    /** Fewer take only seconds, which is not worth a gap in the history. */
-    private static final long MIN_SKIPPED_ACTIONS = 1_000_000;
+    /** It must save this many more, some 15 s of a link, to be worth a gap in the history. Filling that takes twice the work of replaying. */
+    private static final long MIN_SAVED_ACTIONS = 2_000_000;
 
     /** For a state of unknown size. */
     public static final ReplayLimit STANDARD = new ReplayLimit(2_500_000, 8192, 10_000);
@@ -32,13 +29,8 @@ public record ReplayLimit(long actions, long blocks, int stuckMillis, long state
 
     /** For a state of that size. A node that never skips by choice still does not. */
     public ReplayLimit withAccounts(long accounts) {
-        return actions == Long.MAX_VALUE
-                ? this
-                : new ReplayLimit(
-                        Math.max(MIN_SKIPPED_ACTIONS, (long) (ACTIONS_PER_ACCOUNT * (double) accounts)),
-                        blocks,
-                        stuckMillis,
-                        (long) (ACTIONS_PER_ACCOUNT_IF_FUTILE * (double) accounts));
+        long ofState = (long) (ACTIONS_PER_ACCOUNT * (double) accounts);
+        return actions == Long.MAX_VALUE ? this : new ReplayLimit(ofState + MIN_SAVED_ACTIONS, blocks, stuckMillis, ofState);
     }
 
     public boolean isExceededBetween(BlockHeader own, BlockHeader snapshot) {
