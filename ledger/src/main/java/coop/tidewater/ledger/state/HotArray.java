@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
@@ -62,6 +63,11 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private final Map<Long, T> decodedLongRecords = new ConcurrentHashMap<>();
 
     HotArray(Store store, StateTable<T> contents, OffHeap memory) {
+        this(store, contents, memory, _ -> {});
+    }
+
+    /** @param visitor is shown the records as they are loaded, before anybody has checked them */
+    HotArray(Store store, StateTable<T> contents, OffHeap memory, Consumer<Run> visitor) {
         this.table = Table.of(contents);
         this.decode = contents.decoder();
         this.tree = new VersionedTree(memory);
@@ -72,11 +78,13 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             if (records.size() > 0 && records.key(records.size() - 1) != cells.size() + records.size() - 1L) {
                 throw new NotHeldException("its state");
             }
-            ForkJoinTask<Hash> root = begin(records, tree::load);
             cells.append(records);
             stamps.grow(cells.size());
-            root.join();
+            visitor.accept(records);
+            awaitHashing();
+            hashing = begin(records, tree::load);
         });
+        awaitHashing();
         this.count = cells.size();
         this.certifiedCount = count;
         stamps.advance();

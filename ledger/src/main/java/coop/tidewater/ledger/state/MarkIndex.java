@@ -1,5 +1,9 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.protocol.wire.MalformedException;
+import coop.tidewater.ledger.store.Run;
+import java.util.ArrayList;
+import java.util.List;
 import coop.tidewater.protocol.wire.Decoder;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -19,8 +23,35 @@ final class MarkIndex {
     /** Their slots miss the cache together. */
     private static final int MARKS_AT_ONCE = 256;
 
-    private static final int MARKS_TO_SHARE_OUT = 1 << 17;
     private static final long TAG = -1L << Integer.SIZE;
+
+    /** Those of an array that is being loaded, read while the processor's cache has its records. */
+    static final class Marks {
+        private final ToLongFunction<Decoder> markOf;
+        private final List<long[]> groups = new ArrayList<>();
+
+        Marks(ToLongFunction<Decoder> markOf) {
+            this.markOf = markOf;
+        }
+
+        void add(Run records) {
+            for (int first = 0; first < records.size(); first += MARKS_AT_ONCE) {
+                var group = new long[Math.min(MARKS_AT_ONCE, records.size() - first)];
+                for (int i = 0; i < group.length; i++) {
+                    group[i] = markOf(records, first + i);
+                }
+                groups.add(group);
+            }
+        }
+
+        private long markOf(Run records, int index) {
+            try {
+                return markOf.applyAsLong(new Decoder(records.values(), records.start(index), records.length(index)));
+            } catch (MalformedException notWhole) {
+                throw new NotHeldException("its state");
+            }
+        }
+    }
 
     private final HotArray<?> array;
     private final ToLongFunction<Decoder> markOf;
@@ -33,23 +64,15 @@ final class MarkIndex {
     private long prefetched;
 
     /** @param array one that is just loaded */
-    MarkIndex(HotArray<?> array, ToLongFunction<Decoder> markOf) {
+    MarkIndex(HotArray<?> array, Marks marks) {
         this.array = array;
-        this.markOf = markOf;
+        this.markOf = marks.markOf;
         makeRoomFor(array.count());
-        while (indexed < array.count()) {
-            long[] marks = LongStream.range(indexed, Math.min(array.count(), indexed + MARKS_TO_SHARE_OUT))
-                    .parallel()
-                    .map(this::markAt)
-                    .toArray();
-            for (int first = 0; first < marks.length; first += MARKS_AT_ONCE) {
-                add(Arrays.copyOfRange(marks, first, Math.min(marks.length, first + MARKS_AT_ONCE)));
-            }
-        }
+        marks.groups.forEach(this::add);
     }
 
-    /** Takes in the records that have been added. Only the writer may call it. */
-    synchronized void catchUp() {
+    /** Takes in the records that have been added. */
+    private void catchUp() {
         makeRoomFor(array.count());
         while (indexed < array.count()) {
             add(LongStream.range(indexed, Math.min(array.count(), indexed + MARKS_AT_ONCE))
@@ -66,7 +89,7 @@ final class MarkIndex {
         prefetched = sum;
         for (long mark : marks) {
             indexed++;
-            if (find(mark, number -> markAt(number) == mark).isEmpty()) {
+            if (find(mark).isEmpty()) {
                 put((mark * SCATTER & TAG) | indexed);
             }
         }
@@ -75,28 +98,21 @@ final class MarkIndex {
     /** For the writer. */
     OptionalLong first(long mark) {
         catchUp();
-        return find(mark, number -> markAt(number) == mark);
+        return find(mark);
     }
 
-    /** For a reader. */
-    OptionalLong firstCertified(long mark) {
-        return find(
-                mark,
-                number -> array.certifiedBytes(number)
-                        .filter(bytes -> markOf.applyAsLong(new Decoder(bytes)) == mark)
-                        .isPresent());
-    }
+    
 
     private long markAt(long number) {
         return markOf.applyAsLong(new Decoder(array.certifiedBytes(number)
                 .orElseGet(() -> array.get(number).orElseThrow().bytes())));
     }
 
-    private synchronized OptionalLong find(long mark, LongPredicate hasIt) {
+    private OptionalLong find(long mark) {
         long tag = mark * SCATTER & TAG;
         for (int slot = homeOf(tag); slots[slot] != 0; slot = after(slot)) {
             long number = (slots[slot] & ~TAG) - 1;
-            if ((slots[slot] & TAG) == tag && hasIt.test(number)) {
+            if ((slots[slot] & TAG) == tag && markAt(number) == mark) {
                 return OptionalLong.of(number);
             }
         }

@@ -23,7 +23,6 @@ public final class RecordCells {
     private static final int TAIL_BYTES = 2 * CACHE_LINE_BYTES;
     private static final int TAIL_LINK = TAIL_BYTES - Integer.BYTES;
     private static final int NONE = -1;
-    private static final int CELLS_PER_TOUCH = 1 << 13;
 
     // Where a long record's cell has the lengths of its front and its middle, its first tail, and the middle itself.
     private static final int FRONT_LENGTH = 4;
@@ -96,11 +95,7 @@ public final class RecordCells {
     }
 
     void append(Run records) {
-        // The system takes longer to hand out fresh memory than this takes to fill it, so several threads ask.
         cells.reserve((long) size + records.size());
-        IntStream.range(0, records.size() / CELLS_PER_TOUCH)
-                .parallel()
-                .forEach(touch -> cells.setInt(size + (long) touch * CELLS_PER_TOUCH, 0, 0));
         for (int i = 0; i < records.size(); i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }

@@ -194,12 +194,19 @@ public final class CellLog implements Store {
             if (table != LOGGED || firstKey >= endOfLog) {
                 return below.range(table, firstKey, endKey, enoughBytes);
             }
-            var run = new Run.Builder(LOGGED);
-            for (long key = firstKey; key < endOfLog && run.valueBytes() < enoughBytes; ) {
-                Overlay piece = read((int) (key / PIECE_RECORDS));
-                do {
-                    piece.addTo(run, key++);
-                } while (key % PIECE_RECORDS != 0 && key < endOfLog && run.valueBytes() < enoughBytes);
+            // They are measured first. A run that grew would leave garbage of thrice the state's size at a start.
+            var pieces = new ArrayList<Overlay>();
+            int bytes = 0;
+            long end = firstKey;
+            for (; end < endOfLog && bytes < enoughBytes; end++) {
+                if (end == firstKey || end % PIECE_RECORDS == 0) {
+                    pieces.add(read((int) (end / PIECE_RECORDS)));
+                }
+                bytes += pieces.getLast().lengths[(int) (end % PIECE_RECORDS)];
+            }
+            var run = Run.Builder.ofExactly(LOGGED, (int) (end - firstKey), bytes);
+            for (long key = firstKey; key < end; key++) {
+                pieces.get((int) (key / PIECE_RECORDS - firstKey / PIECE_RECORDS)).addTo(run, key);
             }
             if (endOfLog < endKey && run.valueBytes() < enoughBytes) {
                 Run rest = below.range(LOGGED, endOfLog, endKey, enoughBytes - run.valueBytes());

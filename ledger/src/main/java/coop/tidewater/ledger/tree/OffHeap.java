@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.tree;
 
+import java.util.stream.LongStream;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -147,7 +148,15 @@ public final class OffHeap implements AutoCloseable {
         }
         residentBytes += bytes;
         MemorySegment roomy = start.reinterpret(roomyBytes, owner, address -> call(Libc.UNMAP, address, roomyBytes));
-        return advised(roomy.asSlice(Math.floorMod(-start.address(), HUGE_PAGE_BYTES), bytes), MADV_HUGEPAGE);
+        return touched(advised(roomy.asSlice(Math.floorMod(-start.address(), HUGE_PAGE_BYTES), bytes), MADV_HUGEPAGE));
+    }
+
+    /** The system takes longer to hand out a fresh page than it takes to fill one, and would do it for each of the threads that meet there. */
+    private static MemorySegment touched(MemorySegment pages) {
+        LongStream.range(0, pages.byteSize() / HUGE_PAGE_BYTES)
+                .parallel()
+                .forEach(page -> pages.set(JAVA_INT, page * HUGE_PAGE_BYTES, 0));
+        return pages;
     }
 
     /** The file is filled first, so that a full disk shows here; and a page at a time, or the system would write back larger units. */
