@@ -94,6 +94,9 @@ public final class ReturnLog {
         if (lagBlocks > (isBehind() ? 0 : BEHIND_BLOCKS)) {
             return Stage.APPLYING;
         }
+        if (stage == Stage.LINKING && !progress.isCurrent()) {
+            return stage;
+        }
         return stage == Stage.BACK || progress.isBack() ? Stage.BACK : Stage.FILLING_IN;
     }
 
