@@ -57,8 +57,8 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     /** The threads that fetch ahead and hash beside the one that applies, for each action. */
     static final double HELPING_TO_APPLY = 3.7;
 
-    /** The optimising compiler, after a restart under load. */
-    static final double COMPILING = 8e6;
+    /** The compilers, in the first 20 s after a restart under load. */
+    static final double COMPILING = 20e6;
 
     private static final double GRAPH_PER_PARENT = 0.14;
     private static final double GRAPH_PER_ITEM = 1;
@@ -72,6 +72,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
 
     /** What applying one payment of a batch takes, against an action: 2.4 and 5.9 µs in {@code LedgerBenchmark}. */
     private static final double PAYMENT_SHARE = 0.4;
+
+    /** What replaying a block takes, against making it: 5.6 and 7.3 µs an action there. */
+    private static final double REPLAY_SHARE = 0.77;
 
     Costs(long syncMicros, double applyMicrosPerItem) {
         this(syncMicros, applyMicrosPerItem, Noise.NONE);
@@ -106,9 +109,18 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
         return PAYMENT_SHARE * payments * applyMicrosPerItem;
     }
 
-    /** A manifest stands for comparing the disk with it, and for loading the state at the end. */
-    double keeping(PieceId id, int bytes) {
-        double items = id.kind() == PieceId.Kind.MANIFEST ? bytes * 14.0 : bytes / 300.0;
-        return items * applyMicrosPerItem;
+    /** The writer's part. Other threads decode the next block meanwhile, and hash the last. */
+    double replaying(long actions, long payments) {
+        return REPLAY_SHARE * (applying(actions) + paying(payments));
+    }
+
+    /** To check a piece of a snapshot, and to stage it. */
+    double keeping(int bytes) {
+        return bytes / 300.0 * applyMicrosPerItem;
+    }
+
+    /** To install a snapshot and to load it. A manifest has a byte for every twenty members. */
+    double installing(int manifestBytes) {
+        return manifestBytes * 12.0 * applyMicrosPerItem;
     }
 }

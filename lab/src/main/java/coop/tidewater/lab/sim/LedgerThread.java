@@ -82,10 +82,8 @@ final class LedgerThread {
     }
 
     void replay(long actions, long payments, Runnable then) {
-        runUnlessSkipped(
-                nextRank++,
-                actions,
-                costs.applying(actions) + costs.paying(payments) + actions * Costs.ACTION_PARSING,
+        helpers.charge(actions * Costs.ACTION_PARSING);
+ runUnlessSkipped(nextRank++, actions, costs.replaying(actions, payments),
                 storing(actions + payments, then));
     }
 
