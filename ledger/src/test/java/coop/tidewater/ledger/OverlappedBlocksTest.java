@@ -96,6 +96,7 @@ class OverlappedBlocksTest {
             }
         }
 
+        overlapping.sync();
         PieceId manifest = PieceId.manifestOf(inTurn.snapshots().getFirst().header());
         assertThat(overlapping.piece(manifest)).contains(inTurn.piece(manifest).orElseThrow());
         assertThat(Ledger.open(genesis, store).certified()).isEqualTo(inTurn.certified());
