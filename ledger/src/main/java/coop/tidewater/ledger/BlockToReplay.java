@@ -21,7 +21,8 @@ public final class BlockToReplay {
     public BlockToReplay(Block block) {
         this.certified = block.certified();
         this.isLong = block.body().length >= MIN_BYTES_TO_DECODE_AHEAD;
-        this.decoding = ForkJoinTask.adapt(() -> Optional.of(block).filter(Block::hasItsBody).map(BlockBody::of));
+        this.decoding = ForkJoinTask.adapt(
+                () -> Optional.of(block).filter(Block::hasItsBody).map(BlockBody::of));
     }
 
     public BlockHeader header() {

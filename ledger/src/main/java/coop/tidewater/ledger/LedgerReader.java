@@ -8,9 +8,11 @@ import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.ledger.snapshot.LeanBody;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
@@ -33,6 +35,7 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -248,6 +251,27 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
     public List<Block> blocks(long fromHeight, int maxCount, long maxBytes) {
         return holder.reading(
                 () -> vault.history().blocks(fromHeight, certified().header().height(), maxCount, maxBytes));
+    }
+
+    @Override
+    public byte[] leanBody(byte[] body, long heldHeight) {
+        try {
+            State state = books().state();
+            return LeanBody.of(body, (signer, key) -> state.hasHadKeySince(heldHeight, signer, key));
+        } catch (NotHeldException | MalformedException e) {
+            return body; // If it is damaged, the peer will see that.
+        }
+    }
+
+    /** Puts the keys back into a peer's {@link LeanBody}. Empty while this ledger has no state of that height or later. */
+    public Optional<byte[]> wholeBody(byte[] lean, long heldHeight) {
+        try {
+            return Optional.of(books().state())
+                    .filter(state -> state.anchor().header().height() >= heldHeight)
+                    .map(state -> LeanBody.fill(lean, state::certifiedKey));
+        } catch (NotHeldException beingRestored) {
+            return Optional.empty();
+        }
     }
 
     /** The first block from that height on that is on this node's own disk. */

@@ -3,16 +3,11 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
-import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.block.Block;
-import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Lineage;
-import coop.tidewater.protocol.roster.Committee;
-import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
 
 /** A state that is loaded and checked, with the parts that carry it forward. */
@@ -61,12 +56,10 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
     /** Goes on to the newest certified block on the disk, and syncs. */
     void replayOwnBlocks(History history) {
         try {
- new OwnBlocks(this, history).replay();
- } catch (NotHeldException afterRepair) {
+            new OwnBlocks(this, history).replay();
+        } catch (NotHeldException afterRepair) {
             // The newest page of posts is being fetched anew. Peers have it, and the blocks from here on.
         }
         archivist.sync();
     }
-
-    
 }

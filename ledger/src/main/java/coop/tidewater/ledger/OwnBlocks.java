@@ -3,8 +3,8 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -43,7 +43,8 @@ record OwnBlocks(LoadedState loaded, History history) {
         Committee signers = chain.committee();
         BegunBlock begun = explaining(stored, signers, () -> chain.begin(stored.toReplay));
         return () -> {
-            BlockMaker.Link link = chain.takeCertified(explaining(stored, signers, begun::finish).header());
+            BlockMaker.Link link = chain.takeCertified(
+                    explaining(stored, signers, begun::finish).header());
             loaded.archivist().republish(new Receipts(stored.block.certified(), link.outcomes()), link);
         };
     }
@@ -55,7 +56,8 @@ record OwnBlocks(LoadedState loaded, History history) {
             Block block = stored.block;
             boolean isAsCertified = block.header()
                             .previous()
-                            .equals(stored.previous.hash(loaded.archivist().checkpoint().network()))
+                            .equals(stored.previous.hash(
+                                    loaded.archivist().checkpoint().network()))
                     && block.hasItsBody()
                     && signers.certifies(block.certified());
             throw StoreException.notReplayed(stored.previous.height() + 1, isAsCertified, e);

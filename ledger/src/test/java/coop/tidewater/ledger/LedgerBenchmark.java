@@ -1,10 +1,10 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.store.WriteBehind;
 import com.sun.management.OperatingSystemMXBean;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
@@ -140,7 +140,9 @@ final class LedgerBenchmark {
                 CADENCE);
         System.out.printf(
                 "opened in %.1f s and %.1f core-seconds, at position %d%n",
-                (System.nanoTime() - start) / 1e9, (processCpuNanos() - cpuBefore) / 1e9, ledger.applied().position());
+                (System.nanoTime() - start) / 1e9,
+                (processCpuNanos() - cpuBefore) / 1e9,
+                ledger.applied().position());
         var benchmark = new LedgerBenchmark(ledger);
         if (arguments[0].equals("pay")) {
             IntStream.range(0, 2).forEach(month -> benchmark.payEveryone(Integer.parseInt(arguments[2])));
@@ -291,13 +293,14 @@ final class LedgerBenchmark {
                 bytes, takingNanos / 1e9, lastNanos / 1e9);
         away.sync();
         System.out.printf("%.1f core-seconds, with the donor's%n", (processCpuNanos() - cpuBefore) / 1e9);
-        }
+    }
 
     /** The other way back: a second ledger replays the blocks of earlier runs, in a JVM that has compiled nothing yet. */
     private static void replay(Genesis genesis, RocksStore source, Path folder) {
         var history = new History(genesis, new WriteBehind(source, Runnable::run));
         var blocks = new ArrayDeque<BlockToReplay>();
-        history.blocks(1, Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE).forEach(block -> blocks.add(new BlockToReplay(block)));
+        history.blocks(1, Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE)
+                .forEach(block -> blocks.add(new BlockToReplay(block)));
         Ledger away = Ledger.open(genesis, folder.resolve("founding"), folder.resolve("replaying"));
         Map<String, Long> threadsBefore = cpuNanosByThread();
         long cpuBefore = processCpuNanos();

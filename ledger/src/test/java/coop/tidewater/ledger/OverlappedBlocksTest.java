@@ -1,28 +1,29 @@
 package coop.tidewater.ledger;
 
-import java.util.List;
-import coop.tidewater.protocol.proof.Anchor;
-import coop.tidewater.protocol.block.Block;
-import java.util.ArrayList;
-import coop.tidewater.protocol.proof.Query;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.ledger.snapshot.PieceId;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.crypto.Signature;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.ledger.store.MemoryStore;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.state.Account;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A ledger begins each block before it has finished the last. The blocks are long enough for other threads to decode and hash them. */
 class OverlappedBlocksTest {
@@ -41,7 +42,8 @@ class OverlappedBlocksTest {
     private Genesis found() {
         try (Founding founding = Founding.inStore(founded, Town.FOUNDED_MILLIS)) {
             LongStream.range(0, ACCOUNTS)
-                    .forEach(number -> founding.addAccount(Account.steward(Town.recruitsKey(number), Town.COOP, 1_000)));
+                    .forEach(
+                            number -> founding.addAccount(Account.steward(Town.recruitsKey(number), Town.COOP, 1_000)));
             return founding.finish("city", town.genesis.roster(), Genesis.Discipline.STANDARD);
         }
     }
@@ -55,14 +57,20 @@ class OverlappedBlocksTest {
                 actions.add(action(random.nextInt(ACCOUNTS), new Operation.Transfer(random.nextInt(ACCOUNTS), 1)));
             }
             rounds.add(List.of(new CheckedEvent(Hash.ZERO, 0, actions, List.of())));
-            inTurn.certify(Town.certified(inTurn.apply(0, round, timeOf(round), rounds.getLast()).orElseThrow()));
+            inTurn.certify(Town.certified(
+                    inTurn.apply(0, round, timeOf(round), rounds.getLast()).orElseThrow()));
         }
         assertThat(inTurn.applied().position()).isEqualTo(BLOCKS * 1_001);
     }
 
     private Action action(long signer, Operation operation) {
         return Action.create(
-                genesis.hash(), signer, Town.recruitsKey(signer), town.nextNumber(signer), Action.NO_EXPIRY, operation,
+                genesis.hash(),
+                signer,
+                Town.recruitsKey(signer),
+                town.nextNumber(signer),
+                Action.NO_EXPIRY,
+                operation,
                 _ -> Signature.of(new byte[Signature.BYTES]));
     }
 
@@ -84,14 +92,17 @@ class OverlappedBlocksTest {
                 block.decodeAhead();
                 begun.add(overlapping.begin(block));
             } else if (round < BLOCKS) {
-                begun.add(overlapping.begin(0, round, timeOf(round), rounds.get(round)).orElseThrow());
+                begun.add(overlapping
+                        .begin(0, round, timeOf(round), rounds.get(round))
+                        .orElseThrow());
             }
             if (round > 0) {
                 Block last = blockOf(round - 1);
                 assertThat(begun.get(round - 1).finish().header()).isEqualTo(last.header());
                 overlapping.certify(last.certified());
                 for (int account = 0; account < ACCOUNTS; account += 100) {
-                    assertThat(Town.read(overlapping, new Query.OfAccount(account))).isPresent();
+                    assertThat(Town.read(overlapping, new Query.OfAccount(account)))
+                            .isPresent();
                 }
             }
         }
@@ -107,10 +118,21 @@ class OverlappedBlocksTest {
         BlockHeader real = blockOf(0).header();
         var wrong = new CertifiedHeader(
                 new BlockHeader(
-                        real.height(), real.epoch(), real.round(), real.position(), real.actionCount(), real.timeMillis(), real.previous(),
-                        real.actionsRoot(), real.bodyHash(), Hash.ZERO, real.eventsHash(), real.nextRoster()),
+                        real.height(),
+                        real.epoch(),
+                        real.round(),
+                        real.position(),
+                        real.actionCount(),
+                        real.timeMillis(),
+                        real.previous(),
+                        real.actionsRoot(),
+                        real.bodyHash(),
+                        Hash.ZERO,
+                        real.eventsHash(),
+                        real.nextRoster()),
                 blockOf(0).certified().certificate());
-        BegunBlock first = overlapping.begin(new BlockToReplay(new Block(wrong, blockOf(0).body())));
+        BegunBlock first =
+                overlapping.begin(new BlockToReplay(new Block(wrong, blockOf(0).body())));
         var _ = overlapping.begin(new BlockToReplay(blockOf(1)));
 
         assertThatThrownBy(first::finish).isInstanceOf(DivergenceException.class);
@@ -122,6 +144,7 @@ class OverlappedBlocksTest {
     void aBlockThatIsNotFinishedCannotBeCertified() {
         var _ = overlapping.begin(new BlockToReplay(blockOf(0)));
 
-        assertThatThrownBy(() -> overlapping.certify(blockOf(0).certified())).isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> overlapping.certify(blockOf(0).certified()))
+                .isInstanceOf(IllegalArgumentException.class);
     }
 }

@@ -46,7 +46,8 @@ final class ReplicaLoop implements Mesh.Listener {
     private final SeatWatch seats;
     private final Lifecycle lifecycle;
     private final StageMetrics stageMetrics = new StageMetrics();
-    private final ReturnLog returns = new ReturnLog(line -> System.getLogger(Node.class.getName()).log(System.Logger.Level.INFO, line));
+    private final ReturnLog returns =
+            new ReturnLog(line -> System.getLogger(Node.class.getName()).log(System.Logger.Level.INFO, line));
     private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
     private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;

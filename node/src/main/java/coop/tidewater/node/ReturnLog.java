@@ -53,13 +53,14 @@ public final class ReturnLog {
         if (next == stage && !isInterimDue) {
             return;
         }
-        String amounts = "%d positions applied; MB received: %d of blocks, %d of pieces, %d in all answers, %d of gossip"
-                .formatted(
-                        since(Mark.POSITIONS_APPLIED, counters),
-                        since(Mark.BLOCK_BYTES_FETCHED, counters) / 1_000_000,
-                        since(Mark.PIECE_BYTES_KEPT, counters) / 1_000_000,
-                        since(Mark.ANSWER_BYTES_RECEIVED, counters) / 1_000_000,
-                        since(Mark.GOSSIP_BYTES_RECEIVED, counters) / 1_000_000);
+        String amounts =
+                "%d positions applied; MB received: %d of blocks, %d of pieces, %d in all answers, %d of gossip"
+                        .formatted(
+                                since(Mark.POSITIONS_APPLIED, counters),
+                                since(Mark.BLOCK_BYTES_FETCHED, counters) / 1_000_000,
+                                since(Mark.PIECE_BYTES_KEPT, counters) / 1_000_000,
+                                since(Mark.ANSWER_BYTES_RECEIVED, counters) / 1_000_000,
+                                since(Mark.GOSSIP_BYTES_RECEIVED, counters) / 1_000_000);
         if (stage == Stage.BACK) {
             beganMillis = nowMillis;
         } else {

@@ -1,14 +1,15 @@
 package coop.tidewater.node;
 
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import coop.tidewater.replica.host.Counters.Mark;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coop.tidewater.replica.host.Counters;
-import java.util.stream.LongStream;
-import java.util.List;
+import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Progress;
 import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class ReturnLogTest {
     private final List<String> lines = new ArrayList<>();
@@ -28,7 +29,9 @@ class ReturnLogTest {
         assertThat(lines).hasSize(3);
         assertThat(lines.get(0)).startsWith("return, ms 0 to 500: hearing").contains("200 blocks behind");
         assertThat(lines.get(1)).contains("500 to 3000: fetching", "7000 positions", "40 of blocks", "holds 30");
-        assertThat(lines.get(2)).contains("3000 to 4000: applying", "500 positions", ": 0 of blocks").endsWith("now back");
+        assertThat(lines.get(2))
+                .contains("3000 to 4000: applying", "500 positions", ": 0 of blocks")
+                .endsWith("now back");
     }
 
     @Test
@@ -44,7 +47,23 @@ class ReturnLogTest {
     private void observe(long millis, long height, long networkHeight, int heldBlocks) {
         boolean isLevel = height == networkHeight;
         var progress = new Progress(
-                0, 0, 0, height, networkHeight, 3, 4, 0, 0, 0, true, isLevel, isLevel, false, List.of(), List.of(), Optional.empty());
+                0,
+                0,
+                0,
+                height,
+                networkHeight,
+                3,
+                4,
+                0,
+                0,
+                0,
+                true,
+                isLevel,
+                isLevel,
+                false,
+                List.of(),
+                List.of(),
+                Optional.empty());
         log.observe(millis, progress, heldBlocks, counters);
     }
 }

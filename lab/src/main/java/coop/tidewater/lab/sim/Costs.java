@@ -1,7 +1,6 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.event.Event;
 import java.util.random.RandomGenerator;
 
@@ -48,6 +47,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
 
     /** A trusted action: one signature in a hundred is checked all the same. */
     static final double TRUSTED_ACTION = ACTION_PARSING + ACTION_SIGNATURE / 100;
+
+    /** To put the keys back into a lean body. */
+    static final double KEYS_PER_BYTE = 0.005;
 
     static final double LOG_APPEND = 16;
 

@@ -83,8 +83,7 @@ final class LedgerThread {
 
     void replay(long actions, long payments, Runnable then) {
         helpers.charge(actions * Costs.ACTION_PARSING);
- runUnlessSkipped(nextRank++, actions, costs.replaying(actions, payments),
-                storing(actions + payments, then));
+        runUnlessSkipped(nextRank++, actions, costs.replaying(actions, payments), storing(actions + payments, then));
     }
 
     /** It is parsed, hashed and stored, but not run. */

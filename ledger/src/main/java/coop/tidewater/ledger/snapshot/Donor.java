@@ -12,6 +12,11 @@ public interface Donor {
     /** Consecutive certified blocks within both limits; but at least one, if the first is kept here. */
     List<Block> blocks(long fromHeight, int maxCount, long maxBytes);
 
+    /** That body as a {@link LeanBody}, for a node whose state is of that height or later. */
+    default byte[] leanBody(byte[] body, long heldHeight) {
+        return body;
+    }
+
     /** The blocks that ended {@code fromEpoch} and the epochs after it, each with the roster that it named. */
     List<EpochChange> epochChanges(long fromEpoch, int maxCount);
 

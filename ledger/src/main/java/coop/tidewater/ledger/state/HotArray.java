@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -26,9 +24,11 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of the state's arrays, wholly in memory, and there once. The writer overwrites its cells as it goes, without a lock,

@@ -1,14 +1,12 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import coop.tidewater.protocol.wire.Decoder;
-import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
@@ -100,8 +98,6 @@ final class MarkIndex {
         catchUp();
         return find(mark);
     }
-
-    
 
     private long markAt(long number) {
         return markOf.applyAsLong(new Decoder(array.certifiedBytes(number)

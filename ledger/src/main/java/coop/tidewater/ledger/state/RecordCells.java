@@ -9,7 +9,6 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * An array of encoded records, each overwritten in place in a cell of its own. A cell begins with its record's length. Of a record

@@ -206,7 +206,8 @@ public final class CellLog implements Store {
             }
             var run = Run.Builder.ofExactly(LOGGED, (int) (end - firstKey), bytes);
             for (long key = firstKey; key < end; key++) {
-                pieces.get((int) (key / PIECE_RECORDS - firstKey / PIECE_RECORDS)).addTo(run, key);
+                pieces.get((int) (key / PIECE_RECORDS - firstKey / PIECE_RECORDS))
+                        .addTo(run, key);
             }
             if (endOfLog < endKey && run.valueBytes() < enoughBytes) {
                 Run rest = below.range(LOGGED, endOfLog, endKey, enoughBytes - run.valueBytes());

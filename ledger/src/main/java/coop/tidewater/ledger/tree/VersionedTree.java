@@ -2,7 +2,6 @@ package coop.tidewater.ledger.tree;
 
 import coop.tidewater.protocol.crypto.Hash;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;

@@ -30,7 +30,9 @@ public record ReplayLimit(long actions, long blocks, int stuckMillis, long state
     /** For a state of that size. A node that never skips by choice still does not. */
     public ReplayLimit withAccounts(long accounts) {
         long ofState = (long) (ACTIONS_PER_ACCOUNT * (double) accounts);
-        return actions == Long.MAX_VALUE ? this : new ReplayLimit(ofState + MIN_SAVED_ACTIONS, blocks, stuckMillis, ofState);
+        return actions == Long.MAX_VALUE
+                ? this
+                : new ReplayLimit(ofState + MIN_SAVED_ACTIONS, blocks, stuckMillis, ofState);
     }
 
     public boolean isExceededBetween(BlockHeader own, BlockHeader snapshot) {

@@ -43,7 +43,9 @@ final class CatchUp {
 
     CatchUp(ReplayLimit limit) {
         this.limit = limit;
-        this.trialMillis = 1000L * Math.clamp(limit.stateActions() / SNAPSHOT_ACTIONS_PER_SECOND, STALL_MILLIS / 1000, Integer.MAX_VALUE);
+        this.trialMillis = 1000L
+                * Math.clamp(
+                        limit.stateActions() / SNAPSHOT_ACTIONS_PER_SECOND, STALL_MILLIS / 1000, Integer.MAX_VALUE);
     }
 
     void sweep(long lagBlocks) {

@@ -128,8 +128,7 @@ final class MessageCodec {
                 encode(slice.request(), out.octet(SLICE));
                 out.varint(slice.number()).flag(slice.isLast()).bytes(slice.bytes());
             }
-            case Message.AskBlock ask ->
-                out.octet(ASK_BLOCK).varint(ask.height()).flag(ask.withBody());
+            case Message.AskBlock ask -> ask.encodeFields(out.octet(ASK_BLOCK));
             case Message.AskSkipped ask -> out.octet(ASK_SKIPPED).varint(ask.height());
             case Message.AskChains ask ->
                 out.octet(ASK_CHAINS).varint(ask.firstHeight()).varint(ask.lastHeight());
@@ -210,7 +209,7 @@ final class MessageCodec {
 
     private static Message.Request decodeRequest(int kind, Decoder in) {
         return switch (kind) {
-            case ASK_BLOCK -> new Message.AskBlock(in.varint(), in.flag());
+            case ASK_BLOCK -> Message.AskBlock.decode(in);
             case ASK_SKIPPED -> new Message.AskSkipped(in.varint());
             case ASK_CHAINS -> new Message.AskChains(in.varint(), in.varint());
             case ASK_HISTORY -> new Message.AskHistory(ShardQuestion.decode(in));

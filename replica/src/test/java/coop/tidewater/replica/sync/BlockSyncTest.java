@@ -39,6 +39,7 @@ class BlockSyncTest {
             node.peers,
             downloader,
             new ReadGate(certifier, node.peers, List.of()),
+            node.effects,
             node,
             node.counters);
 

@@ -84,4 +84,7 @@ public interface NodeLedger extends Donor, Restorable {
     default Optional<Answer> read(Query<?> query, ArchiveSource archives) {
         return read(query);
     }
+
+    /** Puts the keys back into a lean body. Empty while it has no state of that height or later. */
+    Optional<byte[]> wholeBody(byte[] lean, long heldHeight);
 }

@@ -239,6 +239,16 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
+    public byte[] leanBody(byte[] body, long heldHeight) {
+        return ledger.leanBody(body, heldHeight);
+    }
+
+    @Override
+    public Optional<byte[]> wholeBody(byte[] lean, long heldHeight) {
+        return ledger.wholeBody(lean, heldHeight);
+    }
+
+    @Override
     public List<EpochChange> epochChanges(long fromEpoch, int maxCount) {
         return ledger.epochChanges(fromEpoch, maxCount);
     }

@@ -7,6 +7,7 @@ import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.rules.PaymentPace;
 import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
+import coop.tidewater.ledger.snapshot.LeanBody;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.protocol.Genesis;
@@ -17,6 +18,7 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
@@ -59,6 +61,9 @@ public final class StandInHistory {
     private final BiFunction<Event, Committee, CheckedEvent> check;
     private final Map<Long, Page> pages = new ConcurrentHashMap<>();
     private final Map<SignerNumber, Placement> placements = new ConcurrentHashMap<>();
+
+    /** Those that have been left out of a body. Nobody changes keys here. */
+    private final Map<Long, PublicKey> keys = new ConcurrentHashMap<>();
 
     public StandInHistory(
             Genesis genesis,
@@ -223,6 +228,18 @@ public final class StandInHistory {
                 bytes += blocks.getLast().body().length;
             }
             return blocks;
+        }
+
+        @Override
+        public byte[] leanBody(byte[] body, long heldHeight) {
+            return LeanBody.of(
+                    body,
+                    (signer, key) -> keys.computeIfAbsent(signer, _ -> key).equals(key));
+        }
+
+        @Override
+        public Optional<byte[]> wholeBody(byte[] lean, long heldHeight) {
+            return Optional.of(LeanBody.fill(lean, signer -> Optional.ofNullable(keys.get(signer))));
         }
 
         @Override
