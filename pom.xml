@@ -16,6 +16,7 @@
     <module>ledger</module>
     <module>replica</module>
     <module>client</module>
+    <module>mirror</module>
     <module>migrate</module>
     <module>node</module>
     <module>lab</module>

@@ -16,6 +16,11 @@
       <artifactId>node</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>coop.tidewater</groupId>
+      <artifactId>mirror</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Not there to compile against: a release leaves it out. -->
     <dependency>
       <groupId>coop.tidewater</groupId>

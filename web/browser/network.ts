@@ -12,7 +12,7 @@ import { claimPorts } from "./ports.ts";
 
 const DAY_MILLIS = 86_400_000;
 export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
-const COMMONS = process.env.COMMONS ?? join(ROOT, "commons");
+export const COMMONS = process.env.COMMONS ?? join(ROOT, "commons");
 export const PAGE_ON_DISK = pathToFileURL(
   join(ROOT, "node/src/main/resources/coop/tidewater/node/api/index.html"),
 ).href;

@@ -1,4 +1,4 @@
-// Keeps the members' page on the device, so that it opens at once, and while its host is down. It does nothing else.
+// Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
 const PAGE_HASH = "<!--hash-->";
 const PAGE = new URL(".", location.href).href;
@@ -29,4 +29,32 @@ addEventListener("fetch", (event) => {
       .catch(fetchAndKeep)
       .catch(() => fetch(event.request)),
   );
+});
+
+// A push is only the mirror's word, so it names no amount and no link. The page proves what has happened.
+const NEWS = {
+  payment: ["A payment has come in", "Open the page to see it, checked."],
+  bounce: ["A monthly payment has bounced", "Open the page to see what is owed."],
+  access: ["Your account's keys or guardians are changing", "If that is not your wish, open the page now and stop it."],
+};
+
+addEventListener("push", (event) => {
+  const { topic, account } = event.data.json();
+  if (!Object.hasOwn(NEWS, topic) || !/^\d{1,10}-\d\d$/.test(account)) return;
+  const [title, advice] = NEWS[topic];
+  const isWarning = topic === "access";
+  event.waitUntil(
+    registration.showNotification(title, {
+      body: `Account ${account}. ${advice}`,
+      tag: `${topic} ${account}`,
+      renotify: true,
+      requireInteraction: isWarning,
+      data: isWarning ? "keys" : "account",
+    }),
+  );
+});
+
+addEventListener("notificationclick", (event) => {
+  event.notification.close();
+  event.waitUntil(clients.openWindow(`${PAGE}#${event.notification.data}`));
 });

@@ -2,11 +2,13 @@ import { ConfirmedForm } from "../confirmation.tsx";
 import { Connection } from "../connection.ts";
 import type { Keyring } from "../keyring.ts";
 import { Card, Field, type Fields, Form } from "../parts.tsx";
+import { endPushes } from "../push.ts";
 import type { Session } from "../session.ts";
 import { credits } from "../words.ts";
 import { connectTo, NodesField } from "./connect.tsx";
 import { OtherAccount } from "./joining.tsx";
 import { Membership } from "./membership.tsx";
+import { Notifications } from "./notifications.tsx";
 
 export function Settings({
   connection,
@@ -33,7 +35,10 @@ export function Settings({
           "Something that you did is still waiting, and may yet happen.",
       ],
       button: "Yes, remove it",
-      act: () => keyring.forget(),
+      act: () =>
+        endPushes()
+          .catch(() => {})
+          .then(() => keyring.forget()),
     };
   };
   const toggleOthers = () => {
@@ -68,6 +73,7 @@ export function Settings({
             <ConfirmedForm button="Remove it from this browser" quiet review={removeKey} />
           </Card>
         )}
+        {session && !connection.isInVersion1 && <Notifications session={session} />}
         {session?.own && !connection.isInVersion1 && <Membership {...session.own} />}
         <Card title="Keep your own copy of this page">
           <p>

@@ -56,6 +56,11 @@ final class Online {
         return open(patience, true);
     }
 
+    /** It keeps to the listed nodes, the first by choice, and leaves those that were discovered alone. */
+    Session openForBulkReads() throws IOException {
+        return openListed(Patience.BULK, acceptsOld);
+    }
+
     /** The wallet knows it once any command has had an answer. */
     Unit unit() throws IOException {
         try (Session session = open()) {
@@ -70,11 +75,16 @@ final class Online {
                 : new Wallet.Network(known.id(), home.wallet().endpoints(nodes));
     }
 
-    private Session open(Patience patience, boolean mayBeOld) throws IOException {
+    private Session openListed(Patience patience, boolean mayBeOld) throws IOException {
         List<Hash> restarts = trustedRestarts.stream().map(Hash::fromHex).toList();
         var session =
                 new Session(home, network(), patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
         restarts.forEach(session.client().verifier()::trustRestart);
+        return session;
+    }
+
+    private Session open(Patience patience, boolean mayBeOld) throws IOException {
+        Session session = openListed(patience, mayBeOld);
         if (nodes.isEmpty()) {
             session.client().alsoUse(home.wallet().discovered());
         }

@@ -17,7 +17,17 @@ import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
     private static final List<String> MODULES = List.of(
-            "protocol", "verifier", "hashgraph", "ledger", "replica", "client", "migrate", "node", "lab", "cli");
+            "protocol",
+            "verifier",
+            "hashgraph",
+            "ledger",
+            "replica",
+            "client",
+            "mirror",
+            "migrate",
+            "node",
+            "lab",
+            "cli");
     private static final List<String> REPLICAS_PARTS =
             List.of("wire", "host", "peers", "fetch", "mempool", "certify", "sync", "dag", "verify", "create");
     private static final List<String> DOORS_ROOMS =

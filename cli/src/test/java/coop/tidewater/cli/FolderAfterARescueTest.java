@@ -126,7 +126,7 @@ class FolderAfterARescueTest {
                 .toList();
     }
 
-    private static void rescueFromTheFirstDisk(SmallNetwork network) throws Exception {
+    static void rescueFromTheFirstDisk(SmallNetwork network) throws Exception {
         network.close();
         List<NodeFolder> nodes = nodesOf(network);
         for (NodeFolder lost : nodes.subList(1, 4)) {

@@ -1,0 +1,100 @@
+package coop.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import coop.tidewater.client.FeedCursor;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.LedgerFeed;
+import coop.tidewater.client.Patience;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class FilteredFeedTest {
+    @Test
+    void aNodeThatLeavesOutAPaymentIsNoticedAndPassedOver(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder)) {
+            var tables = new MirroredTables(
+                    network.wallet().path().resolve("mirror.db").toString());
+            network.succeeds("mirror --account bob --once");
+            List.of(
+                            "pay bob 1 --as alice",
+                            "pay bob 2 --reference hidden --as alice",
+                            "pay carol 3 --as alice",
+                            "pay bob 4 --as alice")
+                    .forEach(network::succeeds);
+            var liar = HttpServer.create(
+                    new InetSocketAddress("127.0.0.1", 0), 0, "/v1/feed", call -> relay(call, network));
+            liar.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+            liar.start();
+            try {
+                String address = "127.0.0.1:" + liar.getAddress().getPort();
+                assertThat(network.succeeds("mirror --account bob --once" + network.after(address)))
+                        .contains(address, "left out an entry");
+            } finally {
+                liar.stop(0);
+            }
+            assertThat(tables.rows("select amount from lines order by position"))
+                    .containsExactly("1", "2", "4");
+            tables.requireProvedStatements(network);
+        }
+    }
+
+    private static void relay(HttpExchange call, SmallNetwork network) throws IOException {
+        URI feed = URI.create("http://" + network.config().api() + call.getRequestURI());
+        try (call;
+                var events =
+                        new BufferedReader(new InputStreamReader(feed.toURL().openStream(), UTF_8))) {
+            call.sendResponseHeaders(200, 0);
+            for (String line; (line = events.readLine()) != null; ) {
+                call.getResponseBody().write((line.contains("\"amount\":2,") ? "" : line + "\n").getBytes(UTF_8));
+                call.getResponseBody().flush();
+            }
+        }
+    }
+
+    @Test
+    void aMemberOfAPrivateNetworkFollowsWhatIsTheirs(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder, true);
+                var client = LedgerClient.of(
+                        network.wallet().network().id(),
+                        network.wallet().network().nodes(),
+                        Patience.STANDARD)) {
+            client.readAs(1, network.wallet().key("bob").secret());
+            List.of("pay bob 1 --as alice", "pay carol 2 --as alice", "space post 0 hello --as carol")
+                    .forEach(network::succeeds);
+            FeedCursor start = FeedCursor.after(client, 0);
+            var positions = new ArrayList<Long>();
+            try (var feed = LedgerFeed.about(client, start, Set.of(1L), Set.of(0L), _ -> {})) {
+                while (!positions.contains(3L)) {
+                    feed.next().entries().forEach(entry -> positions.add(entry.position()));
+                }
+                network.stopFirst();
+                network.succeeds("pay bob 4 --as alice");
+                while (!positions.contains(4L)) {
+                    feed.next().entries().forEach(entry -> positions.add(entry.position()));
+                }
+            }
+            assertThat(positions).containsExactly(1L, 3L, 4L);
+            try (var all = LedgerFeed.ofAll(client, start)) {
+                assertThatThrownBy(all::next).matches(LedgerException::isDenial);
+            }
+        }
+    }
+}

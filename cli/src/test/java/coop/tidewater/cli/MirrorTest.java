@@ -1,0 +1,202 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
+import coop.tidewater.client.Patience;
+import coop.tidewater.protocol.action.Operation;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A co-op's mirror of a private network. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
+@Timeout(400)
+class MirrorTest {
+    private static final String BOBS_BALANCE = "select balance from accounts where account = 1";
+
+    @Test
+    void inSqlite(@TempDir Path folder) throws Exception {
+        var tables = new MirroredTables(folder.resolve("books.db").toString());
+        try (var network = new SmallNetwork(folder, true)) {
+            follows(network, tables, () -> {
+                tables.await("select count(*) from pending", "0");
+                for (String file : List.of("books.db", "books.db-wal")) {
+                    assertThat(Files.readString(folder.resolve(file), StandardCharsets.ISO_8859_1))
+                            .doesNotContain("regretted");
+                }
+                return true;
+            });
+            assertThat(network.fails("mirror --coop 1 --once --to @books.db")).contains("mirrors co-op 0");
+            assertThat(network.fails("mirror --coop 9 --once")).contains("no co-op 9");
+            assertThat(network.fails("mirror --coop 0 --to mysql://me:secret@127.0.0.1/x"))
+                    .doesNotContain("secret");
+            goesBackAfterARescue(network, tables);
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void inPostgres(@TempDir Path folder) throws Exception {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder, true)) {
+            var tables = new MirroredTables(server.address());
+            String withUser = server.address().replace("//", "//mirror:a%40b@").replace("?user=mirror", "");
+            assertThat(new MirroredTables(withUser).rows("select user")).containsExactly("mirror");
+            follows(network, tables, () -> {
+                server.crashAndRestart();
+                return true;
+            });
+            goesBackAfterARescue(network, tables);
+        }
+    }
+
+    private static String command(MirroredTables tables) {
+        return "mirror --coop 0 --as operator0 --to " + tables.address();
+    }
+
+    private static void follows(SmallNetwork network, MirroredTables tables, Callable<?> meanwhile) throws Exception {
+        network.succeeds("pay bob 5 --reference a\0';b --as alice");
+        network.succeeds("space post 0 regretted --as alice");
+        network.succeeds("claim invoice alice No.7 50 --due 2026-01-31 --as bob");
+        try (var mirror = RunningCommand.start(network, command(tables))) {
+            tables.await(BOBS_BALANCE, "1005");
+            followsSpaces(network, tables);
+            followsClaims(network, tables);
+            meanwhile.call();
+            followsMembers(network, tables);
+            network.succeeds(command(tables) + " --once");
+            network.succeeds("pay bob 1 --as carol");
+            assertThat(mirror.process().waitFor()).isOne();
+            assertThat(mirror.log()).content().contains("another mirror has taken this database over");
+        }
+        resumesAfterKills(network, tables);
+    }
+
+    private static void followsSpaces(SmallNetwork network, MirroredTables tables) throws InterruptedException {
+        String posts = "select space, text from posts order by post";
+        tables.await(posts, "0 regretted");
+        network.succeeds("space create Garden --as bob");
+        network.succeeds("space post 1 beans --as bob");
+        network.succeeds("space erase 0 --as alice");
+        network.succeeds("space join 1 --as carol");
+        network.succeeds("space role 1 carol moderator --as bob");
+        tables.await(posts, "0 null", "1 beans");
+        tables.await(
+                "select name, account, role from roles join spaces using (space) where space = 1 order by 2",
+                "Garden 1 admin",
+                "Garden 2 moderator");
+    }
+
+    private static void followsClaims(SmallNetwork network, MirroredTables tables) throws InterruptedException {
+        String arrears = "select debtor, name, due, outstanding from arrears where kind = 'invoice'";
+        tables.await("select consent from claims", "offered");
+        assertThat(tables.rows(arrears)).isEmpty();
+        network.succeeds("claim accept bob No.7 50 --as alice");
+        network.succeeds("claim pay bob No.7 20 --as alice");
+        tables.await(arrears, "0 No.7 2026-01-31 30");
+        tables.await("select debtor, outstanding from debts", "0 30");
+        network.succeeds("claim pay bob No.7 --as alice");
+        tables.await(arrears);
+
+        network.succeeds("mandate monthly Stranger bob 9000 --as alice");
+        network.succeeds("mandate monthly Rent bob 2000 --as carol");
+        network.fails("mandate collect carol --as bob");
+        tables.await("select name from rents order by name", "Rent", "Stranger");
+        tables.await("select distinct debtor, name, outstanding from claims where outstanding > 0", "2 Rent 2000");
+        network.succeeds("mandate cancel Stranger --as alice");
+        tables.await("select name from rents", "Rent");
+    }
+
+    private static void followsMembers(SmallNetwork network, MirroredTables tables) throws InterruptedException {
+        network.succeeds("key new dana");
+        network.succeeds("enrol dana --as steward");
+        network.succeeds("pay dana 7 --as alice");
+        network.succeeds("key new other");
+        network.succeeds("roster appoint-steward other --as operator1");
+        String dana = "select balance from accounts where account = "
+                + network.wallet().account("dana") + " and left_position is ";
+        tables.await(dana + "null", "7");
+        network.succeeds("member move 1 --as dana");
+        network.succeeds("member admit dana --as other");
+        network.succeeds("pay dana 8 --as alice");
+        network.succeeds("pay other 9 --as alice");
+        tables.await("select credit from trial_balance where name = 'other accounts'", "17");
+        tables.await(dana + "not null", "7");
+        network.succeeds("member move 0 --as dana");
+        network.succeeds("member admit dana --as steward");
+        tables.await(dana + "null", "15");
+    }
+
+    private static void resumesAfterKills(SmallNetwork network, MirroredTables tables) throws Exception {
+        Wallet wallet = network.wallet();
+        var isOver = new AtomicBoolean();
+        try (LedgerClient client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+            List<Member> members = Stream.of("alice", "bob")
+                    .map(name -> client.member(
+                                    wallet.account(name), wallet.key(name).secret())
+                            .join())
+                    .toList();
+            CompletableFuture<?> load = CompletableFuture.runAsync(() -> {
+                while (!isOver.get()) {
+                    IntStream.range(0, 20)
+                            .mapToObj(index -> client.submit(
+                                    members.get(index % 2).sign(new Operation.Transfer(1 - index % 2, 3))))
+                            .toList()
+                            .forEach(CompletableFuture::join);
+                }
+            });
+            for (int kill = 0; kill < 3; kill++) {
+                String before = tables.rows("select position from mirror").getFirst();
+                try (var _ = RunningCommand.start(network, command(tables))) {
+                    tables.await("select count(*) from mirror where position > " + before, "1");
+                    Thread.sleep(170L * kill);
+                }
+            }
+            isOver.set(true);
+            load.join();
+        }
+        network.succeeds("pay bob 2 --as carol");
+        network.succeeds(command(tables) + " --once");
+        tables.requireProvedStatements(network);
+    }
+
+    private static void goesBackAfterARescue(SmallNetwork network, MirroredTables tables) throws Exception {
+        network.succeeds("pay steward 1 --as alice --node " + network.config().api());
+        long balance = Long.parseLong(tables.rows(BOBS_BALANCE).getFirst());
+        List<String> accounts = tables.rows("select account from accounts order by 1");
+        network.stopFirst();
+        network.succeeds("key new ghost");
+        List.of(
+                        "pay bob 700 --as alice",
+                        "enrol ghost --as steward",
+                        "space post 1 lost --as bob",
+                        "claim invoice carol Lost 5 --as bob")
+                .forEach(network::succeeds);
+        try (var _ = RunningCommand.start(network, command(tables))) {
+            tables.await("select count(*) from posts, claims where text = 'lost' and name = 'Lost'", "1");
+            tables.await(BOBS_BALANCE, String.valueOf(balance + 700));
+        }
+        FolderAfterARescueTest.rescueFromTheFirstDisk(network);
+        network.succeeds("pay bob 11 --as steward");
+        network.succeeds("space post 1 kept --as carol");
+
+        network.succeeds(command(tables) + " --once");
+        assertThat(tables.rows(BOBS_BALANCE)).containsExactly(String.valueOf(balance + 11));
+        assertThat(tables.rows("select account from accounts order by 1")).isEqualTo(accounts);
+        assertThat(tables.rows("select text from posts order by post")).containsExactly("null", "beans", "kept");
+        assertThat(tables.rows("select name from claims")).contains("No.7").doesNotContain("Lost");
+        tables.requireProvedStatements(network);
+    }
+}

@@ -1,0 +1,155 @@
+package coop.tidewater.mirror;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerFeed;
+import coop.tidewater.mirror.notify.Notices;
+import coop.tidewater.mirror.sql.Database;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Writes the mirror, in steps of one transaction each. All that it holds in memory is loaded from the database, so after a failure or a
+ * rescue it is dropped, and another goes on from the last commit.
+ */
+final class MirrorWriter implements AutoCloseable {
+    /** A co-op of 300,000 is gone through in two hours. */
+    private static final int SWEPT_ACCOUNTS = 200;
+
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+
+    private final LedgerClient client;
+    private final Database database;
+    private final CursorRow cursor;
+    private final Consumer<RuntimeException> onFailure;
+    private final RefreshQueue refreshes;
+    private final Notices notices;
+    private final SpaceRows spaces;
+    private final AccountRows accounts;
+    private final ClaimRows claims;
+    private final FeedAhead feed;
+    private boolean hasHeard;
+    private long nextToSweep;
+    private long sweptNanos = System.nanoTime();
+
+    /** @param onFailure hears of reads that no node has answered. They are made again, unless it throws */
+    MirrorWriter(Mirror.Setup setup, Database database, CursorRow cursor, Consumer<RuntimeException> onFailure) {
+        this.client = setup.client();
+        this.database = database;
+        this.cursor = cursor;
+        this.onFailure = onFailure;
+        this.refreshes = new RefreshQueue(database, onFailure);
+        this.notices = setup.notifier().noticesIn(database);
+        this.spaces = new SpaceRows(client, database, refreshes);
+        this.accounts = new AccountRows(client, setup.scope(), database, refreshes, notices, spaces);
+        this.claims = new ClaimRows(client, database, refreshes, accounts);
+        this.nextToSweep = accounts.sweepFrom(0, SWEPT_ACCOUNTS);
+        this.feed = new FeedAhead(setup.scope().feed(client, cursor.feedCursor(), setup.onTrouble()::accept));
+    }
+
+    void sweepAll() {
+        nextToSweep = accounts.sweepFrom(0, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Takes no more entries once it has passed that position.
+     *
+     * @return false if it has gone back after a rescue, and is of no more use
+     */
+    boolean step(long goal) {
+        if (!hasPassed(goal)) {
+            for (LedgerFeed.Part part : feed.take(onFailure)) {
+                take(part);
+                if (part.isRewind()) {
+                    rewind();
+                    return false;
+                }
+            }
+            sweepIfDue();
+        }
+        accounts.writeBalances(cursor.position());
+        database.flush();
+        refreshes.write();
+        commit();
+        if (mayRead()) {
+            refreshes.begin(this::plan);
+        }
+        notices.send();
+        database.commit();
+        return true;
+    }
+
+    /** A node that lags behind the cursor must not answer for what an entry has changed. */
+    private boolean mayRead() {
+        return hasHeard && client.position() >= cursor.position();
+    }
+
+    private boolean hasPassed(long goal) {
+        return mayRead() && cursor.position() >= goal;
+    }
+
+    boolean isDone(long goal) {
+        return hasPassed(goal) && refreshes.isEmpty() && !notices.isSending();
+    }
+
+    void finish() {
+        spaces.dropThoseWithoutAnAdmin();
+        commit();
+    }
+
+    private void take(LedgerFeed.Part part) {
+        for (LedgerFeed.Entry entry : part.entries()) {
+            accounts.take(entry);
+            claims.take(entry);
+            spaces.take(entry);
+        }
+        cursor.moveTo(part);
+        hasHeard = true;
+    }
+
+    private void sweepIfDue() {
+        if (System.nanoTime() - sweptNanos > SWEEP_INTERVAL.toNanos()) {
+            sweptNanos = System.nanoTime();
+            nextToSweep = accounts.sweepFrom(nextToSweep, SWEPT_ACCOUNTS);
+            spaces.dropThoseWithoutAnAdmin();
+        }
+    }
+
+    /** Lines have positions, and are cut back. Any other row may have been read, or deleted, on the branch that is given up. */
+    private void rewind() {
+        accounts.writeBalances(cursor.position());
+        AccountRows.rewind(database, cursor.position());
+        Stream.of("roles", "claims", "debts", "rents", "spaces", "posts", "erasures")
+                .forEach(table -> database.run("delete from " + table));
+        database.noteErasure();
+        notices.ofRescue(cursor.position());
+        commit();
+    }
+
+    private void commit() {
+        notices.write(accounts::watches);
+        cursor.write();
+        database.commit();
+        notices.confirm();
+    }
+
+    private Refresh.Read plan(Refresh refresh) {
+        long subject = refresh.subject();
+        return switch (refresh.kind()) {
+            case ROLL -> accounts.readRoll(subject);
+            case ACCOUNT -> accounts.readAccount(subject);
+            case LINES -> accounts.readLines(subject, refresh.detail());
+            case CLAIMS -> claims.readClaims(subject, refresh.detail());
+            case DEBTS -> claims.readDebts(subject);
+            case SPACE -> spaces.readSpace(subject);
+            case POSTS -> spaces.readPosts(subject, Long.parseLong(refresh.detail()));
+        };
+    }
+
+    @Override
+    public void close() {
+        feed.close();
+        refreshes.close();
+        notices.close();
+    }
+}

@@ -1,0 +1,32 @@
+package coop.tidewater.mirror;
+
+import java.util.function.Supplier;
+
+/** A proved read that is to be made, and its rows written. */
+record Refresh(Refresh.Of kind, long subject, String detail) {
+    enum Of {
+        /** The accounts in scope, from the subject on. */
+        ROLL,
+        ACCOUNT,
+        /** The detail is the debtor, or empty for all. */
+        CLAIMS,
+        DEBTS,
+        SPACE,
+        /** From the subject back to the post in the detail, which is known. */
+        POSTS,
+        /** The detail is the chain that they end with. */
+        LINES
+    }
+
+    /** It runs on a thread of its own, and gives what the writer is then to do. */
+    interface Read extends Supplier<Runnable> {}
+
+    Refresh(Of kind, long subject) {
+        this(kind, subject, "");
+    }
+
+    /** The one that covers all of its subject. */
+    Refresh whole() {
+        return new Refresh(kind, subject);
+    }
+}

@@ -1,0 +1,160 @@
+package coop.tidewater.mirror;
+
+import coop.tidewater.mirror.sql.Database;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The refreshes that are wanted. Each is stored with the entry that called for it, and deleted with its result, so a kill loses none. They
+ * are read beside the feed, which never waits for one.
+ */
+final class RefreshQueue implements AutoCloseable {
+    /** Of each kind: begun and not yet written, and at the nodes. */
+    private static final int MAX_BEGUN = 2_048;
+
+    private static final int MAX_READING = 64;
+    private static final Duration MAX_WRITING = Duration.ofMillis(250);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
+
+    private static final class OfKind {
+        final Set<Refresh> waiting = new LinkedHashSet<>();
+        final Set<Refresh> begun = new HashSet<>();
+        final Semaphore reading = new Semaphore(MAX_READING);
+    }
+
+    private final Database database;
+    private final Consumer<RuntimeException> onFailure;
+    private final Map<Refresh.Of, OfKind> kinds = new EnumMap<>(Refresh.Of.class);
+    private final Set<Refresh> failed = new HashSet<>();
+
+    /** Whether each is to have a row, where that may have changed. */
+    private final Map<Refresh, Boolean> unsaved = new HashMap<>();
+
+    private final Queue<Runnable> results = new ConcurrentLinkedQueue<>();
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private long retriedNanos = System.nanoTime();
+
+    RefreshQueue(Database database, Consumer<RuntimeException> onFailure) {
+        this.database = database;
+        this.onFailure = onFailure;
+        database.select(
+                        "select kind, subject, detail from pending",
+                        row -> new Refresh(
+                                Refresh.Of.valueOf(row.getString(1).toUpperCase(Locale.ROOT)),
+                                row.getLong(2),
+                                row.getString(3)))
+                .forEach(refresh -> of(refresh.kind()).waiting.add(refresh));
+    }
+
+    private OfKind of(Refresh.Of kind) {
+        return kinds.computeIfAbsent(kind, _ -> new OfKind());
+    }
+
+    /** One that has begun is made again, since it may have read too early. */
+    void ask(Refresh refresh) {
+        if (of(refresh.kind()).waiting.add(refresh)) {
+            unsaved.put(refresh, true);
+        }
+    }
+
+    boolean hasBegun(Refresh refresh) {
+        Set<Refresh> begun = of(refresh.kind()).begun;
+        return begun.contains(refresh) || begun.contains(refresh.whole());
+    }
+
+    boolean hasBegunAny(Refresh.Of kind) {
+        return !of(kind).begun.isEmpty();
+    }
+
+    boolean isEmpty() {
+        return failed.isEmpty()
+                && kinds.values().stream().allMatch(kind -> kind.waiting.isEmpty() && kind.begun.isEmpty());
+    }
+
+    void begin(Function<Refresh, Refresh.Read> plan) {
+        if (System.nanoTime() - retriedNanos > RETRY_INTERVAL.toNanos()) {
+            retriedNanos = System.nanoTime();
+            failed.forEach(this::ask);
+            failed.clear();
+        }
+        for (OfKind kind : kinds.values()) {
+            for (Iterator<Refresh> next = kind.waiting.iterator(); next.hasNext() && kind.begun.size() < MAX_BEGUN; ) {
+                Refresh refresh = next.next();
+                if (!overlapsAny(refresh, kind)) {
+                    next.remove();
+                    kind.begun.add(refresh);
+                    Refresh.Read read = plan.apply(refresh);
+                    threads.execute(() -> read(refresh, read, kind));
+                }
+            }
+        }
+    }
+
+    /** Of two that write the same rows, the older read could be written last. */
+    private boolean overlapsAny(Refresh refresh, OfKind kind) {
+        return hasBegun(refresh)
+                || (refresh.kind() == Refresh.Of.CLAIMS
+                        && refresh.detail().isEmpty()
+                        && kind.begun.stream().anyMatch(part -> part.subject() == refresh.subject()));
+    }
+
+    private void read(Refresh refresh, Refresh.Read read, OfKind kind) {
+        try {
+            kind.reading.acquire();
+        } catch (InterruptedException closed) {
+            return;
+        }
+        try {
+            Runnable write = read.get();
+            results.add(() -> {
+                kind.begun.remove(refresh);
+                unsaved.put(refresh, kind.waiting.contains(refresh));
+                write.run();
+            });
+        } catch (RuntimeException failure) {
+            results.add(() -> {
+                kind.begun.remove(refresh);
+                failed.add(refresh);
+                onFailure.accept(failure);
+            });
+        } finally {
+            kind.reading.release();
+        }
+    }
+
+    /** Writes what has been read, and what is still wanted. */
+    void write() {
+        long startNanos = System.nanoTime();
+        while (!results.isEmpty() && System.nanoTime() - startNanos < MAX_WRITING.toNanos()) {
+            results.remove().run();
+            database.flushIfMany();
+        }
+        unsaved.forEach((refresh, isWanted) -> database.queue(
+                isWanted
+                        ? "insert into pending values (?, ?, ?) on conflict do nothing"
+                        : "delete from pending where kind = ? and subject = ? and detail = ?",
+                refresh.kind(),
+                refresh.subject(),
+                refresh.detail()));
+        unsaved.clear();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,116 @@
+package coop.tidewater.mirror.notify;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.mirror.sql.Database;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongPredicate;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A transactional outbox. A notice is stored with the rows that it tells of, is sent only after their commit, and is deleted once it has been
+ * taken. Only the writer's thread calls this.
+ */
+public final class Notices implements AutoCloseable {
+    private static final int EVENTS_PER_CALL = 1_000;
+
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<WebhookQueue> webhooks;
+    private final PushQueue pushes;
+    private final ArrayNode events = JsonMapper.shared().createArrayNode();
+
+    Notices(Notifier notifier, Database database) {
+        this.webhooks = notifier.webhooks.stream()
+                .map(url -> new WebhookQueue(notifier, database, url))
+                .toList();
+        this.pushes = new PushQueue(notifier, database);
+    }
+
+    public void ofLine(long account, StatementLine line) {
+        if (line.change() > 0) {
+            pushes.add(account, PushQueue.Topic.PAYMENT, line.position());
+        } else if (line.verdict() == Verdict.PAYER_SHORT && line.number() == StatementLine.NOT_SIGNED) {
+            pushes.add(account, PushQueue.Topic.BOUNCE, line.position());
+        }
+        if (line.flow() != StatementLine.Flow.NONE && !webhooks.isEmpty()) {
+            event("line", line.position())
+                    .put("account", AccountName.of(account))
+                    .put("time", Instant.ofEpochMilli(line.timeMillis()).toString())
+                    .put("verdict", Database.nameOf(line.verdict()))
+                    .put("flow", Database.nameOf(line.flow()))
+                    .put("counterparty", AccountName.of(line.counterparty()))
+                    .put("amount", line.amount())
+                    .put("change", line.change())
+                    .put("reference", line.reference());
+        }
+    }
+
+    /** The account's keys, board or votes on those have changed. A device whose key has left hears of that, and then no more. */
+    public void ofAccess(long account, Access access, long position) {
+        pushes.add(account, PushQueue.Topic.ACCESS, position);
+        pushes.keepOnly(account, access.keys());
+        ObjectNode event = event("access", position)
+                .put("account", AccountName.of(account))
+                .put("locked", access.isLocked());
+        access.pending()
+                .ifPresent(pending -> event.put(
+                        "due", Instant.ofEpochMilli(pending.dueMillis()).toString()));
+    }
+
+    /** All that was told of beyond that position is void. */
+    public void ofRescue(long position) {
+        event("rescue", position);
+        pushes.dropPaymentsAfter(position);
+    }
+
+    private ObjectNode event(String type, long position) {
+        if (events.size() == EVENTS_PER_CALL) {
+            writeEvents();
+        }
+        return events.addObject().put("type", type).put("position", position);
+    }
+
+    private void writeEvents() {
+        if (!events.isEmpty()) {
+            String body =
+                    JsonMapper.shared().createObjectNode().set("events", events).toString();
+            webhooks.forEach(webhook -> webhook.add(body));
+            events.removeAll();
+        }
+    }
+
+    /** Before each commit. */
+    public void write(LongPredicate isWatched) {
+        writeEvents();
+        webhooks.forEach(WebhookQueue::writeResults);
+        pushes.writeResults();
+        pushes.writeSubscriptions(isWatched);
+    }
+
+    /** After each commit. */
+    public void confirm() {
+        pushes.confirmSubscriptions();
+    }
+
+    /** Begins the calls that are due. Nothing may be uncommitted. */
+    public void send() {
+        webhooks.forEach(webhook -> webhook.send(threads));
+        pushes.send(threads);
+    }
+
+    public boolean isSending() {
+        return pushes.isSending() || webhooks.stream().anyMatch(WebhookQueue::isSending);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,59 @@
+package coop.tidewater.mirror.notify;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.mirror.sql.Database;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Whom the mirror tells, and by what means. It outlasts the database's connections. */
+public final class Notifier implements AutoCloseable {
+    /** @param contact a mailto: or https: address, at which a push service can reach the operator */
+    public record Push(InetSocketAddress listen, PushServices services, String contact) {
+        public Push {
+            if (!contact.matches("(mailto:|https://)\\S+")) {
+                throw new IllegalArgumentException("push services need a contact, such as mailto:ledger@example.coop");
+            }
+        }
+    }
+
+    final List<String> webhooks;
+    final Optional<Push> push;
+    final NoticeKeys keys;
+    final Courier courier;
+    final Consumer<Exception> onTrouble;
+    final Optional<SubscriptionServer> server;
+
+    /** @param folder holds its secrets */
+    public Notifier(
+            LedgerClient client, Path folder, List<String> webhooks, Optional<Push> push, Consumer<Exception> onTrouble)
+            throws IOException {
+        for (String url : webhooks) {
+            if (!url.matches("https?://\\S+") || URI.create(url).getHost() == null) {
+                throw new IllegalArgumentException("a webhook is like https://books.example.coop/ledger");
+            }
+        }
+        this.webhooks = webhooks.stream().distinct().toList();
+        this.push = push;
+        this.onTrouble = onTrouble;
+        this.keys = new NoticeKeys(folder);
+        this.server = push.isPresent()
+                ? Optional.of(new SubscriptionServer(client, push.get(), keys.pushPublicKey()))
+                : Optional.empty();
+        this.courier = new Courier();
+    }
+
+    public Notices noticesIn(Database database) {
+        return new Notices(this, database);
+    }
+
+    @Override
+    public void close() {
+        server.ifPresent(SubscriptionServer::close);
+        courier.close();
+    }
+}

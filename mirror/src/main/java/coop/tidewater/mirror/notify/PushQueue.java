@@ -1,0 +1,221 @@
+package coop.tidewater.mirror.notify;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.mirror.sql.Database;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The subscriptions, and the pushes that wait for them. Each key has one subscription, so a thief's displaces nobody's. It has at most one
+ * push of each topic waiting, so a flood of payments buries no warning.
+ */
+final class PushQueue {
+    private static final int MAX_SENDING = 512;
+
+    /** A week of tries. */
+    private static final int MAX_FAILURES = 1_000;
+
+    private static final Duration TIME_TO_LIVE = Duration.ofDays(28);
+
+    /** All are padded to it, so that a push service cannot tell the topics apart. */
+    private static final int MESSAGE_LENGTH = 96;
+
+    enum Topic {
+        PAYMENT,
+        BOUNCE,
+        ACCESS
+    }
+
+    private enum Result {
+        TAKEN,
+        UNSUBSCRIBED,
+        FAILED
+    }
+
+    private record Place(long account, String device, String topic) {}
+
+    private record Queued(Place place, long position, byte[] subscription, int failures) {}
+
+    private record Begun(Queued push, Future<Result> result) {}
+
+    private final Notifier notifier;
+    private final Database database;
+    private final Set<Long> subscribed;
+    private final Map<Place, Begun> sending = new HashMap<>();
+    private final List<Runnable> answers = new ArrayList<>();
+
+    PushQueue(Notifier notifier, Database database) {
+        this.notifier = notifier;
+        this.database = database;
+        this.subscribed =
+                new HashSet<>(database.select("select distinct account from subscriptions", row -> row.getLong(1)));
+    }
+
+    void writeSubscriptions(LongPredicate isWatched) {
+        for (SubscriptionServer.Wish wish :
+                notifier.server.map(SubscriptionServer::takeWishes).orElse(List.of())) {
+            SubscriptionServer.Reply reply = isWatched.test(wish.subscription().account())
+                    ? save(wish.subscription())
+                    : SubscriptionServer.Reply.NOT_MIRRORED;
+            answers.add(() -> wish.reply().complete(reply));
+        }
+    }
+
+    private SubscriptionServer.Reply save(PushSubscription wanted) {
+        long account = wanted.account();
+        byte[] device = wanted.device().bytes();
+        int saved = database.run("""
+                insert into subscriptions values (?, ?, ?, ?) on conflict (account, device) do update
+                set made = excluded.made, subscription = excluded.subscription where subscriptions.made <= excluded.made""", account, device, wanted.madeMillis(), wanted.bytes());
+        if (saved == 0) {
+            return SubscriptionServer.Reply.OUTDATED;
+        }
+        subscribed.add(account);
+        database.run(
+                "update push_queue set subscription = ? where account = ? and device = ?",
+                wanted.bytes(),
+                account,
+                device);
+        return SubscriptionServer.Reply.SAVED;
+    }
+
+    void confirmSubscriptions() {
+        answers.forEach(Runnable::run);
+        answers.clear();
+    }
+
+    void keepOnly(long account, List<PublicKey> keys) {
+        database
+                .select(
+                        "select device from subscriptions where account = ?",
+                        row -> Database.bytesIn(row, "device"),
+                        account)
+                .stream()
+                .filter(device -> !keys.contains(PublicKey.of(device)))
+                .forEach(device ->
+                        database.run("delete from subscriptions where account = ? and device = ?", account, device));
+    }
+
+    /** A warning goes before the payments that are due. */
+    void add(long account, Topic topic, long position) {
+        if (subscribed.contains(account)) {
+            database.queue("""
+                    insert into push_queue select account, device, ?, ?, subscription, 0, ? from subscriptions where account = ?
+                    on conflict (account, device, topic) do update set position = excluded.position""", topic, position, topic == Topic.ACCESS ? 0 : System.currentTimeMillis(), account);
+        }
+    }
+
+    void dropPaymentsAfter(long position) {
+        database.run("delete from push_queue where topic <> ? and position > ?", Topic.ACCESS, position);
+    }
+
+    void send(ExecutorService threads) {
+        if (notifier.push.isEmpty()) {
+            return;
+        }
+        for (Queued push : database.select(
+                "select * from push_queue where due <= ? order by due limit ?",
+                row -> new Queued(
+                        new Place(row.getLong("account"), row.getString("device"), row.getString("topic")),
+                        row.getLong("position"),
+                        Database.bytesIn(row, "subscription"),
+                        row.getInt("failures")),
+                System.currentTimeMillis(),
+                MAX_SENDING)) {
+            if (sending.size() < MAX_SENDING) {
+                sending.computeIfAbsent(
+                        push.place, _ -> new Begun(push, threads.submit(() -> deliver(push, notifier.push.get()))));
+            }
+        }
+    }
+
+    private Result deliver(Queued push, Notifier.Push means) throws InterruptedException {
+        PushSubscription to = PushSubscription.fromBytes(push.subscription);
+        Optional<String> origin = means.services().originOf(to.endpoint());
+        if (origin.isEmpty()) {
+            return Result.FAILED; // The operator has taken its service off the list.
+        }
+        String message = JsonMapper.shared()
+                .createObjectNode()
+                .put("topic", push.place.topic)
+                .put("account", AccountName.of(to.account()))
+                .put("position", push.position)
+                .toString();
+        try {
+            Map<String, String> headers = Map.of(
+                    "authorization",
+                    notifier.keys.vapid(origin.get(), means.contact()),
+                    "content-encoding",
+                    "aes128gcm",
+                    "ttl",
+                    String.valueOf(TIME_TO_LIVE.toSeconds()),
+                    "urgency",
+                    "high");
+            int status = notifier.courier.post(
+                    to.endpoint(), headers, to.encrypt(message + " ".repeat(MESSAGE_LENGTH - message.length())));
+            if (status == 404 || status == 410) {
+                return Result.UNSUBSCRIBED;
+            }
+            Courier.requireSuccess(status);
+            return Result.TAKEN;
+        } catch (IOException | GeneralSecurityException | RuntimeException e) {
+            notifier.onTrouble.accept(Courier.failureOf("a push", origin.get(), e));
+            return Result.FAILED;
+        }
+    }
+
+    void writeResults() {
+        for (Iterator<Begun> all = sending.values().iterator(); all.hasNext(); ) {
+            Begun begun = all.next();
+            if (begun.result.isDone()) {
+                all.remove();
+                write(begun.push, begun.result.resultNow());
+            }
+        }
+    }
+
+    private void write(Queued push, Result result) {
+        Place place = push.place;
+        if (result == Result.FAILED && push.failures < MAX_FAILURES) {
+            database.queue(
+                    "update push_queue set failures = failures + 1, due = ? where account = ? and device = ? and topic = ?",
+                    System.currentTimeMillis() + Courier.backoffMillis(push.failures),
+                    place.account,
+                    place.device,
+                    place.topic);
+            return;
+        }
+        // It stays if there is news, or a new address, since it was sent.
+        database.queue(
+                "delete from push_queue where account = ? and device = ? and topic = ? and position = ? and subscription = ?",
+                place.account,
+                place.device,
+                place.topic,
+                push.position,
+                push.subscription);
+        if (result == Result.UNSUBSCRIBED) {
+            database.queue(
+                    "delete from subscriptions where account = ? and subscription = ?",
+                    place.account,
+                    push.subscription);
+        }
+    }
+
+    boolean isSending() {
+        return !sending.isEmpty();
+    }
+}

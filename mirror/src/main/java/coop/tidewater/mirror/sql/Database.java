@@ -1,0 +1,210 @@
+package coop.tidewater.mirror.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One connection, always in a transaction, for one thread. Every method may throw a {@link DatabaseException}. */
+public final class Database implements AutoCloseable {
+    private static final int MAX_QUEUED = 10_000;
+
+    /** Of one length, so that SQLite's texts sort as the times do. */
+    private static final DateTimeFormatter TIME =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+    public interface RowReader<T> {
+        T read(ResultSet row) throws SQLException;
+    }
+
+    private interface Work<T> {
+        T run() throws SQLException, IOException;
+    }
+
+    private final Connection connection;
+    private final boolean isSqlite;
+    private final Map<String, PreparedStatement> prepared = new HashMap<>();
+    private final Set<String> batches = new LinkedHashSet<>();
+    private int queued;
+    private boolean isChanged;
+
+    /** The process before may have been killed just after an erasure. */
+    private boolean mayHoldErased = true;
+
+    public Database(DatabaseAddress address) {
+        this.isSqlite = address instanceof DatabaseAddress.Sqlite;
+        this.connection = attempt(() -> {
+            Connection opened = address.connect();
+            opened.setAutoCommit(false);
+            return opened;
+        });
+    }
+
+    public boolean hasSchema() {
+        return attempt(() -> {
+            try (ResultSet tables = connection.getMetaData().getTables(null, connection.getSchema(), "mirror", null)) {
+                return tables.next();
+            }
+        });
+    }
+
+    public void createSchema() {
+        String script = attempt(() -> {
+            try (InputStream in = Objects.requireNonNull(Database.class.getResourceAsStream("schema.sql"))) {
+                return new String(in.readAllBytes(), UTF_8);
+            }
+        });
+        Pattern.compile(";\n").splitAsStream(script).forEach(this::run);
+    }
+
+    /** Gives the number of rows that it changed. */
+    public int run(String sql, @Nullable Object... values) {
+        flush();
+        int rows = attempt(() -> bind(sql, values).executeUpdate());
+        isChanged |= rows > 0;
+        return rows;
+    }
+
+    /** The same, but later and in bulk. Of all that is queued at once, deletions run first, and the rest in any order. */
+    public void queue(String sql, @Nullable Object... values) {
+        isChanged = true;
+        attempt(() -> {
+            bind(sql, values).addBatch();
+            return batches.add(sql);
+        });
+        queued++;
+    }
+
+    public void flushIfMany() {
+        if (queued >= MAX_QUEUED) {
+            flush();
+        }
+    }
+
+    public <T> List<T> select(String sql, RowReader<T> reader, @Nullable Object... values) {
+        flush();
+        return attempt(() -> {
+            var found = new ArrayList<T>();
+            try (ResultSet rows = bind(sql, values).executeQuery()) {
+                while (rows.next()) {
+                    found.add(reader.read(rows));
+                }
+            }
+            return found;
+        });
+    }
+
+    /** Runs what is queued. */
+    public void flush() {
+        batches.stream()
+                .sorted(Comparator.comparing(sql -> !sql.startsWith("delete")))
+                .forEachOrdered(sql -> attempt(prepare(sql)::executeBatch));
+        batches.clear();
+        queued = 0;
+    }
+
+    public boolean isChanged() {
+        return isChanged;
+    }
+
+    /** Has SQLite's log emptied after the commit, or as soon as no reader needs it, since it holds the old rows. */
+    public void noteErasure() {
+        mayHoldErased = true;
+    }
+
+    public void commit() {
+        flush();
+        isChanged = false;
+        mayHoldErased = attempt(() -> {
+            connection.commit();
+            return isSqlite && mayHoldErased && !emptyLog();
+        });
+    }
+
+    private boolean emptyLog() throws SQLException {
+        connection.setAutoCommit(true);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("pragma busy_timeout = 0");
+            boolean isEmpty;
+            try (ResultSet result = statement.executeQuery("pragma wal_checkpoint(truncate)")) {
+                isEmpty = result.next() && !result.getBoolean("busy");
+            }
+            statement.execute("pragma busy_timeout = " + DatabaseAddress.Sqlite.BUSY_MILLIS);
+            return isEmpty;
+        } finally {
+            connection.setAutoCommit(false);
+        }
+    }
+
+    private PreparedStatement prepare(String sql) {
+        return prepared.computeIfAbsent(sql, _ -> attempt(() -> connection.prepareStatement(sql)));
+    }
+
+    private PreparedStatement bind(String sql, @Nullable Object[] values) throws SQLException {
+        PreparedStatement statement = prepare(sql);
+        for (int index = 0; index < values.length; index++) {
+            statement.setObject(index + 1, stored(values[index]));
+        }
+        return statement;
+    }
+
+    private static @Nullable Object stored(@Nullable Object value) {
+        return switch (value) {
+            // PostgreSQL refuses that character, so any payer could stop the mirror with it.
+            case String text -> text.replace('\0', '\ufffd');
+            case Enum<?> choice -> nameOf(choice);
+            case Instant time -> TIME.format(time);
+            case LocalDate _, YearMonth _ -> String.valueOf(value);
+            case byte[] bytes -> HexFormat.of().formatHex(bytes);
+            case null, default -> value;
+        };
+    }
+
+    /** As in the nodes' JSON. */
+    public static String nameOf(Enum<?> choice) {
+        return choice.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public static byte[] bytesIn(ResultSet row, String column) throws SQLException {
+        return HexFormat.of().parseHex(row.getString(column));
+    }
+
+    private static <T> T attempt(Work<T> work) {
+        try {
+            return work.run();
+        } catch (SQLException | IOException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    /** What is not committed is dropped. */
+    @Override
+    public void close() {
+        attempt(() -> {
+            connection.close();
+            return true;
+        });
+    }
+}

@@ -1,0 +1,87 @@
+package coop.tidewater.mirror.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Properties;
+
+/** Where the database is. Its text has no password. */
+public sealed interface DatabaseAddress {
+    Connection connect() throws SQLException, IOException;
+
+    /** From a file's name, or from {@code postgresql://USER@HOST:PORT/DATABASE?OPTIONS}, with or without {@code jdbc:}. */
+    static DatabaseAddress parse(String text) {
+        if (!text.contains("://") && !text.startsWith("jdbc:")) {
+            return new Sqlite(Path.of(text));
+        }
+        try {
+            var uri = new URI(text.replaceFirst("^jdbc:", ""));
+            if (uri.getHost() != null && String.valueOf(uri.getScheme()).matches("postgres(ql)?")) {
+                return new Postgres(uri);
+            }
+        } catch (URISyntaxException _) {
+            // Its message would show the password.
+        }
+        throw new IllegalArgumentException("a database is a file's name, or postgresql://USER@HOST:PORT/DATABASE");
+    }
+
+    record Sqlite(Path file) implements DatabaseAddress {
+        static final int BUSY_MILLIS = 20_000;
+
+        @Override
+        public Connection connect() throws SQLException, IOException {
+            if (Files.notExists(file)) {
+                Files.createFile(
+                        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            }
+            var pragmas = new Properties();
+            pragmas.setProperty("journal_mode", "wal"); // Readers and the writer do not wait for each other.
+            pragmas.setProperty("synchronous", "full");
+            pragmas.setProperty("secure_delete", "true");
+            pragmas.setProperty("busy_timeout", String.valueOf(BUSY_MILLIS));
+            pragmas.setProperty("cache_size", "-131072"); // KiB
+            return DriverManager.getConnection("jdbc:sqlite:" + file.toUri(), pragmas);
+        }
+
+        @Override
+        public String toString() {
+            return file.toString();
+        }
+    }
+
+    record Postgres(URI uri) implements DatabaseAddress {
+        @Override
+        public Connection connect() throws SQLException {
+            var options = new Properties();
+            options.setProperty("stringtype", "unspecified"); // Dates are sent as text.
+            options.setProperty("reWriteBatchedInserts", "true");
+            options.setProperty("socketTimeout", "300");
+            options.setProperty("logServerErrorDetail", "false"); // Or errors would quote members' data.
+            Optional.ofNullable(System.getenv("PGPASSWORD")).ifPresent(given -> options.setProperty("password", given));
+            if (uri.getRawUserInfo() != null) {
+                String[] parts = uri.getRawUserInfo().replace("+", "%2B").split(":", 2);
+                for (int index = 0; index < parts.length; index++) {
+                    options.setProperty(index == 0 ? "user" : "password", URLDecoder.decode(parts[index], UTF_8));
+                }
+            }
+            return DriverManager.getConnection(
+                    "jdbc:" + this + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()), options);
+        }
+
+        @Override
+        public String toString() {
+            return "postgresql://" + uri.getHost() + (uri.getPort() < 0 ? "" : ":" + uri.getPort())
+                    + (uri.getRawPath().isEmpty() ? "/" : uri.getRawPath());
+        }
+    }
+}
