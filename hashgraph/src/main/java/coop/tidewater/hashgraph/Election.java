@@ -34,6 +34,16 @@ final class Election {
         return verdict;
     }
 
+    /** The judge unless somebody forks. It is usually known a round before the verdict. */
+    Optional<Vertex> likelyJudge() {
+        for (VotingRound voting : votes) {
+            if (voting.likely().isPresent()) {
+                return Optional.of(rounds.get(round).at(voting.likely().getAsInt()));
+            }
+        }
+        return Optional.empty();
+    }
+
     void hear(Vertex voter) {
         if (voter.event().round() <= round || verdict.isPresent()) {
             return;

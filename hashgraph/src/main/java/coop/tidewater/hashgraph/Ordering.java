@@ -1,5 +1,6 @@
 package coop.tidewater.hashgraph;
 
+import java.util.HashSet;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -32,6 +33,7 @@ final class Ordering {
     private final Vertex judge;
     private final long round;
     private final long cut;
+    private final Map<Long, BitSet> newAncestors;
 
     /** Events of rounds below {@code cut} are left out. The rounds from there to the judge's must have been ordered. */
     Ordering(Rounds rounds, Vertex judge, long cut) {
@@ -39,29 +41,38 @@ final class Ordering {
         this.judge = judge;
         this.round = judge.event().round();
         this.cut = cut;
+        this.newAncestors = findNewAncestors();
     }
 
     /**
      * Orders the judge's ancestors, round by round, so parents come first. The judge itself waits for a later one, like the rest of its
      * round: whoever holds a low ticket gains no place by it. Of the forks in a slot only the first is put out.
      */
-    OrderedRound apply() {
+    OrderedRound result() {
         var events = new ArrayList<Event>();
-        newAncestors().forEach((earlier, cells) -> {
+        newAncestors.forEach((earlier, cells) -> {
             Round held = rounds.get(earlier);
-            held.orderedCells().or(cells);
+            var creators = new HashSet<Integer>();
             cells.stream()
                     .mapToObj(cell -> new Ranked(held.at(cell).event()))
                     .sorted(Ranked.SEQUENCE)
                     .map(Ranked::event)
-                    .filter(held::place)
+                    .filter(event -> held.placedOf(event.creator()) == null && creators.add(event.creator()))
                     .forEachOrdered(events::add);
         });
-        return new OrderedRound(round, timeMillis(), List.copyOf(events));
+        return new OrderedRound(round, timeMillisWith(events), List.copyOf(events));
+    }
+
+    /** The same, and later rounds then leave those events out. */
+    OrderedRound apply() {
+        OrderedRound result = result();
+        newAncestors.forEach((earlier, cells) -> rounds.get(earlier).orderedCells().or(cells));
+        result.events().forEach(event -> rounds.get(event.round()).place(event));
+        return result;
     }
 
     /** Their cells, by round. It may stop at an ordered event: the ancestors of that were ordered with it, or were below a lower cut. */
-    private Map<Long, BitSet> newAncestors() {
+    private Map<Long, BitSet> findNewAncestors() {
         var reached = new TreeMap<Long, BitSet>();
         reachParentsOf(judge, reached);
         for (Long earlier = reached.lowerKey(round); earlier != null; earlier = reached.lowerKey(earlier)) {
@@ -93,14 +104,18 @@ final class Ordering {
      * The lower median of the creators' clocks, each read from its newest ordered event of the last few rounds. They include the
      * judge's sources, so most are honest. And the judge cannot pick them, since its honest sources name all whom they have heard.
      */
-    private long timeMillis() {
+    private long timeMillisWith(List<Event> newlyOrdered) {
+        var newest = new Event[rounds.rosterSize()];
+        newlyOrdered.forEach(event -> newest[event.creator()] = event);
         var clocks = new long[rounds.rosterSize()];
         int count = 0;
         for (int creator = 0; creator < clocks.length; creator++) {
             for (long earlier = round - 1; earlier >= Math.max(cut, round - CLOCK_ROUNDS); earlier--) {
-                Event newest = rounds.get(earlier).placedOf(creator);
-                if (newest != null) {
-                    clocks[count++] = newest.timeMillis();
+                Event ordered = newest[creator] != null && newest[creator].round() == earlier
+                        ? newest[creator]
+                        : rounds.get(earlier).placedOf(creator);
+                if (ordered != null) {
+                    clocks[count++] = ordered.timeMillis();
                     break;
                 }
             }

@@ -98,13 +98,9 @@ final class Round {
         return orderedCells;
     }
 
-    /** Gives the event its slot's place in the order, unless a fork has it. */
-    boolean place(Event event) {
-        boolean isFree = placed[event.creator()] == null;
-        if (isFree) {
-            placed[event.creator()] = event;
-        }
-        return isFree;
+    /** Gives the event its slot's place in the order. */
+    void place(Event event) {
+        placed[event.creator()] = event;
     }
 
     @Nullable

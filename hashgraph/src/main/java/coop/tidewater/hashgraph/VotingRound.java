@@ -20,12 +20,18 @@ final class VotingRound {
     private int[] candidates;
     private int firmCandidate = Round.NO_CELL;
 
+    /** By candidate. Forks are left out, both as voters and as candidates. */
+    private final int[] tallies;
+
+    private OptionalInt favourite = OptionalInt.empty();
+
     /** @param distance of this round from the candidates' */
     VotingRound(int distance, int rosterSize, Rules rules) {
         this.distance = distance;
         this.supermajority = Rules.supermajorityOf(rosterSize);
         this.rules = rules;
         this.candidates = new int[rosterSize];
+        this.tallies = new int[rosterSize];
     }
 
     void cast(int voter, int creator, Vote vote) {
@@ -33,6 +39,9 @@ final class VotingRound {
             candidates = Arrays.copyOf(candidates, 2 * voter);
         }
         candidates[voter] = vote.candidate;
+        if (voter == creator && vote.candidate < tallies.length && ++tallies[vote.candidate] == supermajority) {
+            favourite = OptionalInt.of(vote.candidate);
+        }
         if (vote.isFirm) {
             Invariant.H1.check(firmVoters.isEmpty() || vote.candidate == firmCandidate, vote);
             firmCandidate = vote.candidate;
@@ -44,6 +53,11 @@ final class VotingRound {
     /** A supermajority of firm creators decides: every event of the next round has an honest one as a source, and follows it. */
     OptionalInt decided() {
         return firmCreators.cardinality() >= supermajority ? OptionalInt.of(firmCandidate) : OptionalInt.empty();
+    }
+
+    /** Like votes of a supermajority are the majority of anybody's sources. So only a fork, or a draw that comes next, can elect another. */
+    OptionalInt likely() {
+        return rules.isDraw(distance + 1) ? OptionalInt.empty() : favourite;
     }
 
     /**

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import org.jspecify.annotations.Nullable;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
@@ -16,6 +17,7 @@ final class LedgerThread {
     private final ThreadPool disk;
     private final ThreadPool helpers;
     private long nextRank;
+    private @Nullable OrderedRound prepared;
 
     /** A snapshot has taken the place of the blocks that were asked for before this. */
     private long restoredRank;
@@ -64,13 +66,23 @@ final class LedgerThread {
         void pay(long payments, Runnable then);
     }
 
+    /** Its batches of payments are charged only when it is applied, which a real ledger has done by then too. */
+    void prepare(OrderedRound likely, Runnable then) {
+        prepared = likely;
+        signatures.finish(likely.events(), writer, nextRank++);
+        runUnlessSkipped(nextRank++, itemsOf(likely), costs.applying(itemsOf(likely)), then);
+    }
+
+    private static long itemsOf(OrderedRound round) {
+        return round.events().stream().mapToLong(event -> event.payload().count()).sum();
+    }
+
     /** Before it can apply the round, the writer checks those signatures that the pool has not come to. */
     void apply(OrderedRound round, Consumer<Paying> then) {
         signatures.finish(round.events(), writer, nextRank++);
         long rank = nextRank++;
-        long items = round.events().stream()
-                .mapToLong(event -> event.payload().count())
-                .sum();
+        long items = itemsOf(round);
+        long itemsLeft = round.equals(prepared) ? 0 : items;
         Paying paying = (payments, paid) -> {
             if (payments == 0) {
                 paid.run();
@@ -78,7 +90,7 @@ final class LedgerThread {
                 writer.run(rank, costs.paying(payments), storing(payments, paid));
             }
         };
-        runUnlessSkipped(rank, items, costs.applying(items), storing(items, () -> then.accept(paying)));
+        runUnlessSkipped(rank, itemsLeft, costs.applying(itemsLeft), storing(items, () -> then.accept(paying)));
     }
 
     void replay(long actions, long payments, Runnable then) {

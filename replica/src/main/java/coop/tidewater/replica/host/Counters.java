@@ -49,6 +49,7 @@ public final class Counters {
         POSITIONS_APPLIED,
         GOSSIP_BYTES_RECEIVED,
         ANSWER_BYTES_RECEIVED,
+        BLOCKS_PREPARED,
         BLOCKS_FETCHED,
         BLOCK_BYTES_FETCHED,
         SKIPPED_BLOCKS_FETCHED,

@@ -33,6 +33,9 @@ public interface NodeLedger extends Donor, Restorable {
     /** True if anything was unsynced. */
     boolean losePower();
 
+    /** A stand-in has nothing to make ahead. */
+    default void prepare(Committee committee, OrderedRound likely) {}
+
     /** Empty if the round's epoch has ended. */
     Optional<Head> apply(Committee committee, OrderedRound round);
 
