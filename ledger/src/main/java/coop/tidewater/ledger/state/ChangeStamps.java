@@ -42,6 +42,12 @@ public final class ChangeStamps {
         time = Math.clamp(time + 1L, 0, Integer.MAX_VALUE);
     }
 
+    /** The last block is undone, and so many records are left. Those that it changed still count as changed. */
+    void retreat(long count) {
+        time -= time == Integer.MAX_VALUE ? 0 : 1;
+        size = count;
+    }
+
     void prefetch(long[] numbers, int count) {
         cells.prefetch(numbers, count);
     }

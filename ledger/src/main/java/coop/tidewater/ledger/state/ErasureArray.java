@@ -181,6 +181,13 @@ final class ErasureArray implements Records.Array<Erasures> {
         return new StateSummary.Extent(count, tree.apply(Leaves.of(roots.build())));
     }
 
+    void undoNewest() {
+        uncertifiedOldestFirst.removeLast();
+        count = uncertifiedOldestFirst.isEmpty() ? certifiedCount : uncertifiedOldestFirst.getLast().count;
+        sealedCount = count;
+        tree.undoNewest();
+    }
+
     // Certified records: for the writer, or for a reader that holds the state's lock
 
     /** Gives the records that the block changed. */

@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.state;
 
+import java.util.function.Consumer;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -48,7 +51,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private final RecordCells cells;
     private final ChangeStamps stamps;
 
-    private final Queue<Sealed> uncertified = new ArrayDeque<>();
+    private final Deque<Sealed> uncertified = new ArrayDeque<>();
     /** Of the newest sealed block. Until it is done, other threads are changing the tree. */
     private @Nullable ForkJoinTask<Hash> hashing;
 
@@ -161,6 +164,22 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         stamps.advance();
         open = openBlock(open.size() + open.size() / 8);
         return () -> new StateSummary.Extent(sealedCount, root.join());
+    }
+
+    /** Of a sealed block that did not {@link #clear}, before the next has set anything. */
+    void undoNewest() {
+        awaitHashing();
+        Run changes = uncertified.removeLast().changes;
+        count = uncertified.isEmpty() ? certifiedCount : uncertified.getLast().count;
+        OldRecords before = undoLogs.get(uncertified.size());
+        for (int i = 0; i < changes.size() && changes.key(i) < count; i++) {
+            cells.set(changes.key(i), before.find(changes.key(i)).orElseThrow());
+        }
+        cells.truncate(count);
+        stamps.retreat(count);
+        tree.undoNewest();
+        undoLogs = undoLogs.subList(0, uncertified.size());
+        open = openBlock(changes.size());
     }
 
     /** What has stayed of a record from so many blocks after the state was loaded until now. */

@@ -118,12 +118,24 @@ final class MarkIndex {
     /** It is never more than three quarters full. */
     private void makeRoomFor(long records) {
         if (4 * records > 3L * slots.length) {
-            long[] old = slots;
-            slots = new long[Math.toIntExact(2 * Long.highestOneBit(4 * records / 3))];
-            for (long entry : old) {
-                if (entry != 0) {
-                    put(entry);
-                }
+            refill(Math.toIntExact(2 * Long.highestOneBit(4 * records / 3)));
+        }
+    }
+
+    /** Leaves out the records that the array has lost. Only the writer may call it. */
+    synchronized void forgetUndone() {
+        if (indexed > array.count()) {
+            indexed = array.count();
+            refill(slots.length);
+        }
+    }
+
+    private void refill(int slotCount) {
+        long[] old = slots;
+        slots = new long[slotCount];
+        for (long entry : old) {
+            if (entry != 0 && (entry & ~TAG) <= indexed) {
+                put(entry);
             }
         }
     }

@@ -42,7 +42,7 @@ public final class PostArray implements Records.Posts {
     private static final int GROUP_LEVEL = VOLUME_LEVEL + DroppedVolumes.GROUP_LEVEL;
 
     /** @param bodiless the posts that came without their bodies */
-    private record Changes(Run pages, Run pageRoots, Run bodies, long[] bodiless, Run erasures) {}
+    private record Changes(long firstPost, Run pages, Run pageRoots, Run bodies, long[] bodiless, Run erasures) {}
 
     private final WriteBehind disk;
     private final VersionedTree pageTree = new VersionedTree();
@@ -187,6 +187,7 @@ public final class PostArray implements Records.Posts {
                 .toArray();
         LongStream.of(bodiless).forEach(addedBodies::remove);
         var changes = new Changes(
+sealedCount,
                 pages.build(),
                 roots.build(),
                 Run.of(Table.POST_BODIES, addedBodies),
@@ -197,6 +198,17 @@ public final class PostArray implements Records.Posts {
         sealedCount = count;
         uncertifiedNewestFirst.addFirst(changes);
         return new StateSummary.Extent(count, pageTree.apply(Leaves.of(changes.pageRoots)));
+    }
+
+    /** The spared bodies that it forgot stay forgotten, as after a start. */
+    void undoNewest() {
+        Changes changes = uncertifiedNewestFirst.removeFirst();
+        for (int i = 0; i < changes.erasures.size(); i++) {
+            forgetSpared(changes.erasures.key(i));
+        }
+        count = changes.firstPost;
+        sealedCount = count;
+        pageTree.undoNewest();
     }
 
     // Certified posts

@@ -129,6 +129,14 @@ public final class RecordCells {
         cells.write(number, MIDDLE, from, start + front, middle);
     }
 
+    void truncate(long count) {
+        for (; size > count; size--) {
+            if (!fits(length(size - 1))) {
+                freeTailsOf(size - 1);
+            }
+        }
+    }
+
     private boolean fits(int length) {
         return length <= cellBytes - Integer.BYTES;
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import java.util.Deque;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -52,7 +53,7 @@ public final class TreePages implements Records.Pages {
     private final WriteBehind disk;
     private final PageCache cache;
     private final Map<Name, Write> pinned = new ConcurrentHashMap<>();
-    private final Queue<List<Write>> uncertified = new ArrayDeque<>();
+    private final Deque<List<Write>> uncertified = new ArrayDeque<>();
     private final Queue<List<Write>> superseded = new ArrayDeque<>();
     private List<Write> open = new ArrayList<>();
     private Map<Long, Write> unsaved = new HashMap<>();
@@ -133,6 +134,11 @@ public final class TreePages implements Records.Pages {
     public void seal() {
         uncertified.add(open);
         open = new ArrayList<>();
+    }
+
+    /** Its pages stay in memory, since an earlier block may have written the same versions. That is rare enough: it costs a forker its seat. */
+    void undoNewest() {
+        uncertified.removeLast();
     }
 
     public void certifyOldest() {

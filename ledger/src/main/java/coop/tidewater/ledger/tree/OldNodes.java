@@ -38,6 +38,14 @@ final class OldNodes {
         return Long.SIZE - 1 - Long.numberOfLeadingZeros(nearest);
     }
 
+    void putBackInto(DenseTree tree) {
+        for (int part = 0; part < parts.length(); part++) {
+            if (parts.get(part) instanceof Nodes nodes) {
+                tree.overwrite(part < Long.SIZE ? part : (part - Long.SIZE) / DenseTree.MAX_BRANCHES, nodes);
+            }
+        }
+    }
+
     Optional<Hash> find(int level, long index) {
         Nodes part = parts.get(partOf(level, index));
         int place = part == null ? -1 : placeOf(index, part.indexes);

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.tree;
 
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Deque;
 import coop.tidewater.protocol.crypto.Hash;
 import java.lang.invoke.VarHandle;
 import java.util.List;
@@ -15,8 +17,8 @@ public final class VersionedTree {
     private record Uncertified(long size, boolean hasOldNodes) {}
 
     private final DenseTree applied;
-    private final Queue<Uncertified> uncertified = new ConcurrentLinkedQueue<>();
-    private final Queue<OldNodes> undoLog = new ConcurrentLinkedQueue<>();
+    private final Deque<Uncertified> uncertified = new ConcurrentLinkedDeque<>();
+    private final Deque<OldNodes> undoLog = new ConcurrentLinkedDeque<>();
     private long certifiedSize;
 
     private final TreeView certified = new TreeView() {
@@ -98,6 +100,13 @@ public final class VersionedTree {
         if (block.hasOldNodes) {
             undoLog.remove();
         }
+    }
+
+    public void undoNewest() {
+        if (uncertified.removeLast().hasOldNodes) {
+            undoLog.removeLast().putBackInto(applied);
+        }
+        applied.resize(uncertified.isEmpty() ? certifiedSize : uncertified.getLast().size);
     }
 
     public Hash load(Leaves leaves) {

@@ -44,6 +44,9 @@ import java.util.random.RandomGenerator;
 public final class RealLedger implements NodeLedger {
     private static final int MAX_BLOCKS_PER_SYNC = 32;
 
+    /** Liars hardly ever manage to mislead a node, so each ledger is misled now and then, at blocks of its own. */
+    private static final int ROUNDS_PER_WRONG_FORECAST = 11;
+
     /** The ledger promises to find the receipts of this many. */
     private static final int CHECKPOINTS_WITH_RECEIPTS = 256;
 
@@ -201,10 +204,19 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
+    public void prepare(Committee committee, OrderedRound likely) {
+        List<CheckedEvent> events = checked(committee, likely);
+        boolean isMisled = likely.timeMillis() % ROUNDS_PER_WRONG_FORECAST == cadence.blocksPerSync() % ROUNDS_PER_WRONG_FORECAST;
+        ledger.prepare(committee.id().number(), likely.round(), likely.timeMillis(), isMisled ? events.reversed() : events);
+    }
+
+    private List<CheckedEvent> checked(Committee committee, OrderedRound round) {
+        return round.events().stream().map(event -> check.apply(event, committee)).toList();
+    }
+
+    @Override
     public Optional<Head> apply(Committee committee, OrderedRound round) {
-        List<CheckedEvent> events = round.events().stream()
-                .map(event -> check.apply(event, committee))
-                .toList();
+        List<CheckedEvent> events = checked(committee, round);
         return ledger.apply(committee.id().number(), round.round(), round.timeMillis(), events)
                 .map(RealLedger::headOf);
     }
