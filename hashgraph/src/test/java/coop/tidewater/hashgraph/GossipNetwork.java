@@ -37,6 +37,7 @@ final class GossipNetwork {
         STALE_EVENT,
         LATE_DECISION,
         DECISION_AFTER_A_DRAW,
+        RIGHT_FORECAST,
         EVERY_LINE_OF_THE_VOTE
     }
 
@@ -101,6 +102,13 @@ final class GossipNetwork {
         return this;
     }
 
+    private boolean hasAForkAbove(long round) {
+        var slots = new HashSet<Long>();
+        return !made.stream()
+                .filter(event -> event.round() > round)
+                .allMatch(event -> slots.add(event.ref().packedSlot()));
+    }
+
     private void checkHistory() {
         var ordered = new HashSet<EventRef>();
         var slots = new HashSet<Long>();
@@ -162,6 +170,7 @@ final class GossipNetwork {
         long nextRound;
         long certifiedRound = -1;
         boolean jumped;
+        Optional<OrderedRound> forecast = Optional.empty();
         int side;
 
         Node(int creator, boolean lies, int face) {
@@ -248,7 +257,17 @@ final class GossipNetwork {
                 assertEquals(agreed.get((int) round.round()), round, "two nodes order differently");
                 note(Seen.ROUND_ORDERED_AFTER_A_JUMP, jumped ? 1 : 0);
                 jumped = false;
+                checkForecast(round);
             }
+            forecast = graph.takeLikely().or(() -> forecast);
+        }
+
+        void checkForecast(OrderedRound decided) {
+            forecast.filter(likely -> likely.round() == decided.round()).ifPresent(likely -> {
+                boolean isRight = likely.equals(decided);
+                note(Seen.RIGHT_FORECAST, isRight ? 1 : 0);
+                assertTrue(isRight || hasAForkAbove(decided.round()), "a forecast was wrong, though no voter forked");
+            });
         }
 
         void create() {

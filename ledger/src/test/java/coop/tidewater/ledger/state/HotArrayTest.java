@@ -81,6 +81,55 @@ class HotArrayTest {
     }
 
     @Test
+    void aBlockThatIsUndoneLeavesNoTraceForTheWriterOrForReaders() {
+        var isOver = new AtomicBoolean();
+        CompletableFuture<Integer> reader =
+                CompletableFuture.supplyAsync(() -> readUntil(isOver), Thread.ofPlatform()::start);
+        for (int block = 0; block < 40; block++) {
+            List<byte[]> before = List.copyOf(model);
+            change(random.nextInt(3) == 0 ? random.nextInt(3) : 4_000);
+            assertThat(array.seal().get())
+                    .isEqualTo(new StateSummary.Extent(model.size(), MerkleTree.of(model.stream().map(Merkle::leafHash).toList()).root()));
+            if (random.nextBoolean()) {
+                lock.writeLock().lock();
+                try {
+                    array.undoNewest();
+                } finally {
+                    lock.writeLock().unlock();
+                }
+                model.clear();
+                model.addAll(before);
+            } else {
+                uncertified.add(List.copyOf(model));
+            }
+            while (uncertified.size() > random.nextInt(4)) {
+                certifyOldest();
+            }
+        }
+        isOver.set(true);
+        assertThat(reader.join()).isPositive();
+    }
+
+    @Test
+    void afterAnUndoneBlockChangesAreStillStampedWithTheirOwn() {
+        array.add(new Blob(new byte[1]));
+        sealAndCertify();
+        var _ = array.seal().get();
+        array.undoNewest();
+        array.set(0, new Blob(new byte[2]));
+        sealAndCertify();
+
+        assertThat(array.unchangedSince(1, 0)).isNotEqualTo(ChangeStamps.Unchanged.ALL);
+        assertThat(array.unchangedSince(2, 0)).isEqualTo(ChangeStamps.Unchanged.ALL);
+    }
+
+    private void sealAndCertify() {
+        var _ = array.seal().get();
+        uncertified.add(List.of());
+        certifyOldest();
+    }
+
+    @Test
     void aPassOverAllLongRecordsDoesNotKeepThemInTheHeap() {
         for (int i = 0; i < 5_000; i++) {
             array.add(new Blob(new byte[600]));
