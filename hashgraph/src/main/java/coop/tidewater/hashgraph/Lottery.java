@@ -1,5 +1,6 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.EventHeader;
 
 /**
@@ -14,9 +15,11 @@ public final class Lottery {
 
     /** The lowest wins. An event without a ticket has the highest. */
     public static long lotOf(EventHeader event) {
-        return event.ticket().isEmpty()
-                ? Long.MAX_VALUE
-                : event.ticket().get().lot().first() >>> 1;
+        return event.ticket().isEmpty() ? Long.MAX_VALUE : lotOf(event.ticket().get());
+    }
+
+    private static long lotOf(DrawTicket ticket) {
+        return ticket.lot().first() >>> 1;
     }
 
     /**
@@ -24,6 +27,10 @@ public final class Lottery {
      * the event alone, so liars cannot add checks by their choice of parents, and whoever sends a forged one is lying.
      */
     public static boolean hasLowTicket(EventHeader event, int rosterSize) {
-        return lotOf(event) < Long.MAX_VALUE / Math.max(rosterSize, 2 * LOW_TICKETS_PER_ROUND) * LOW_TICKETS_PER_ROUND;
+        return event.ticket().isPresent() && isLow(event.ticket().get(), rosterSize);
+    }
+
+    public static boolean isLow(DrawTicket ticket, int rosterSize) {
+        return lotOf(ticket) < Long.MAX_VALUE / Math.max(rosterSize, 2 * LOW_TICKETS_PER_ROUND) * LOW_TICKETS_PER_ROUND;
     }
 }

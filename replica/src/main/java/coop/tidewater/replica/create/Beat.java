@@ -89,8 +89,15 @@ final class Beat {
 
     /** Whether hardly a seat has been spare lately, and all the others' events have come. Everybody then has the same sources. */
     boolean hasAllOfFew(long round) {
-        int expected = Math.max(admittedCount(round - 1), admittedCount(round - 2));
-        return expected <= supermajority + rosterSize / SEATS_PER_SPARE && admittedCount(round) >= expected;
+        return !hasSpareSeats(round) && admittedCount(round) >= expectedCount(round);
+    }
+
+    boolean hasSpareSeats(long round) {
+        return expectedCount(round) > supermajority + rosterSize / SEATS_PER_SPARE;
+    }
+
+    private int expectedCount(long round) {
+        return Math.max(admittedCount(round - 1), admittedCount(round - 2));
     }
 
     private int admittedCount(long round) {

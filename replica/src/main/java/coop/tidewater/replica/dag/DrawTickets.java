@@ -56,6 +56,10 @@ public final class DrawTickets {
         return Optional.ofNullable(ownByRound.get(round));
     }
 
+    public boolean isOwnLow(long round) {
+        return ownByRound.get(round) instanceof DrawTicket own && Lottery.isLow(own, committee.roster().size());
+    }
+
     /** False if the event has a low ticket that is forged. */
     public boolean isSound(EventHeader event) {
         if (!Lottery.hasLowTicket(event, committee.roster().size())) {

@@ -33,8 +33,8 @@ public final class Tempo {
     private static final double SLACK_PER_LATE_ELECTION = 0.05;
 
     private static final double SLACK_PER_TIMELY_ELECTION = -0.0015;
-    private static final double MIN_SLACK = 1.25;
-    private static final double MAX_SLACK = 1.5;
+    private static final double MIN_SLACK = Integer.getInteger("smin",125)/100.;
+    private static final double MAX_SLACK = Integer.getInteger("smax",150)/100.;
 
     private static final int WISHES_KEPT = 15;
     private static final int ROUNDS_KEPT = 9;
@@ -43,6 +43,7 @@ public final class Tempo {
     private final TrimmedMean wishesMillis = new TrimmedMean(WISHES_KEPT);
 
     private final TrimmedMean reachMillis = new TrimmedMean(ROUNDS_KEPT);
+    private final TrimmedMean quorumMillis = new TrimmedMean(ROUNDS_KEPT);
     private final TrimmedMean lagMillis = new TrimmedMean(ROUNDS_KEPT);
     private final TrimmedMean lengthMillis = new TrimmedMean(ROUNDS_KEPT);
     private double quickestMillis = 1;
@@ -76,6 +77,16 @@ public final class Tempo {
     /** All of a round's events but the stragglers had come so long after it began. */
     public void sawRoundArrive(long millis) {
         reachMillis.add(millis);
+    }
+
+    /** A supermajority's had come so long after it began. */
+    public void sawQuorumArrive(long millis) {
+        quorumMillis.add(millis);
+    }
+
+    /** How long a node usually has its sources before it steps. */
+    public long spareMillis() {
+        return eventMillis() - Math.round(quorumMillis.get());
     }
 
     /** The network's certificates are so far behind the order. */

@@ -28,6 +28,7 @@ public final class Uplink {
     private int listeners = 1;
     private long creators = 1;
     private long spentMillis;
+    private boolean isLight;
 
     Uplink(SendQueue sendQueue, Tempo tempo, Clock clock) {
         this.sendQueue = sendQueue;
@@ -40,6 +41,11 @@ public final class Uplink {
     public void pushesTo(int peers, long creatorCount) {
         listeners = Math.max(1, peers);
         creators = Math.clamp(creatorCount, 1, listeners);
+    }
+
+    /** Whether the next event is to carry only what no peer has room for. */
+    public void setLight(boolean isLight) {
+        this.isLight = isLight;
     }
 
     int eventMillis() {
@@ -75,7 +81,7 @@ public final class Uplink {
 
     /** What an event is filled to by choice. */
     long comfortableBytes() {
-        return perEvent(ownPart(comfortableShare()));
+        return isLight ? 0 : perEvent(ownPart(comfortableShare()));
     }
 
     long comfortableBytesOfPeer() {
@@ -84,7 +90,7 @@ public final class Uplink {
 
     /** What it is filled to for peers. A node whose link is weak takes nothing from them. */
     long hospitableBytes() {
-        return link.share() < 0.5 ? 0 : perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2));
+        return isLight || link.share() < 0.5 ? 0 : perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2));
     }
 
     /** How much one peer may have carried a second time. */

@@ -294,6 +294,12 @@ public final class Peers {
         return roundTripOfNearestMillis(2);
     }
 
+    /** How much longer a message takes to all but the farthest tenth, than to a supermajority. */
+    public long beyondSupermajorityMillis() {
+        int count = roundTripsMillis.length;
+        return count == 0 ? 0 : (roundTripsMillis[count - 1 - count / PEERS_PER_NEAR] - roundTripsMillis[2 * (count - 1) / 3]) / 2;
+    }
+
     /** One seated peer in that many is no farther than this. */
     public long roundTripOfNearestMillis(int oneIn) {
         return roundTripsMillis.length == 0 ? 0 : roundTripsMillis[roundTripsMillis.length / oneIn];
