@@ -132,7 +132,7 @@ class PeerCostsBenchmark implements Mesh.Listener {
                     payloads.get(id),
                     hash -> key.sign(hash.bytes()));
             send(meshes, id, CompactEvent.bare(event), vouch);
-            send(meshes, (id + SEATS / 2) % SEATS, new Message.Share(round, round, share));
+            send(meshes, (id + SEATS / 2) % SEATS, new Message.Share(round, round, 0, share));
             LockSupport.parkNanos(
                     beganNanos + (id + 1) * 1_000_000_000L / ROUNDS_PER_SECOND / SEATS - System.nanoTime());
         }

@@ -162,7 +162,7 @@ class RecoveryTest {
             if ((isForOldPage && !getsOldPages.get())
                     || (arguments[1] instanceof Message.AskSkipped && !getsOldBlocks.get())
                     || (arguments[1] instanceof Message.AskChains && !getsChains.get())) {
-                arguments[1] = new Message.Echo(0, 0);
+                arguments[1] = new Message.Echo(0);
             }
         }));
 
@@ -191,7 +191,7 @@ class RecoveryTest {
         var getsShards = new AtomicBoolean();
         startInProcess(3, altering("send", arguments -> {
             if (arguments[1] instanceof Message.AskHistory && !getsShards.get()) {
-                arguments[1] = new Message.Echo(0, 0);
+                arguments[1] = new Message.Echo(0);
             }
         }));
 
@@ -269,7 +269,7 @@ class RecoveryTest {
         var isStarved = new AtomicBoolean(true);
         startInProcess(3, altering("send", arguments -> {
             if (arguments[1] instanceof Message.Request && isStarved.get()) {
-                arguments[1] = new Message.Echo(0, 0);
+                arguments[1] = new Message.Echo(0);
             }
         }));
 

@@ -91,7 +91,7 @@ public final class Flooder implements Middleman {
                         seen.stream().map(Event::ref).map(EventRequest::exactly).toList());
             case BATCHES ->
                 new Message.ForwardBatch(random.nextInt(1000), List.of(any(items), any(items), items.getLast()), false);
-            case STATUSES -> random.nextBoolean() ? new Message.Echo(Long.MAX_VALUE, 0) : status(newest);
+            case STATUSES -> random.nextBoolean() ? new Message.Echo(Long.MAX_VALUE) : status(newest);
             case VOUCHES ->
                 Vouch.of(newest.epoch(), seen.stream().map(Event::ref).toList());
             case SLANDER -> slander(any(seen));

@@ -69,7 +69,7 @@ final class PlayedChain {
         List<BlsShare> shares = nodes.parallelStream()
                 .map(node -> {
                     BlsShare share = node.keys.blockKey().signShare(hash);
-                    var message = new Message.Share(header.height(), certifiedHeight, share);
+                    var message = new Message.Share(header.height(), certifiedHeight, 0, share);
                     if (ShareLot.collects(PlayedNodes.REAL_NODE, header.height(), roster.size())) {
                         node.send(message);
                     } else {

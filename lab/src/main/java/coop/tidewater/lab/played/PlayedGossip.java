@@ -65,7 +65,7 @@ final class PlayedGossip {
                 }
             }
             case Message.Pull pull -> pull.wants().forEach(want -> graph.serve(node, want));
-            case Message.Status status -> node.send(new Message.Echo(status.token(), 0));
+            case Message.Status status -> node.send(new Message.Echo(status.token()));
             case Message.Request request -> serve(node, request);
             default -> {}
         }

@@ -162,7 +162,7 @@ class AttacksTest {
                 if (Answers.isTo(Message.AskBlock.class, message) && peer == returner) {
                     heldBack.put(now + JUST_IN_TIME_MILLIS, message);
                 } else if (message instanceof Message.Echo) {
-                    links.pass(peer, new Message.Echo(Integer.MAX_VALUE, 0));
+                    links.pass(peer, new Message.Echo(Integer.MAX_VALUE));
                 } else if (!Answers.isTo(Message.AskPiece.class, message)) {
                     links.pass(peer, message);
                 }
@@ -239,7 +239,7 @@ class AttacksTest {
                 links.pass(
                         peer,
                         message instanceof Message.Share share
-                                ? new Message.Share(share.height(), share.certifiedHeight(), junk)
+                                ? new Message.Share(share.height(), share.certifiedHeight(), share.wantedRoundMillis(), junk)
                                 : message);
             }
         };

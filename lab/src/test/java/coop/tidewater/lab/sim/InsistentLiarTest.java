@@ -1,5 +1,9 @@
 package coop.tidewater.lab.sim;
 
+import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.STATUSES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,15 +19,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A node answers the status of a peer that is behind with its own. The echo of that says how long a round the peer wants. */
+/** Each share says how long a round its sender wants. */
 class InsistentLiarTest {
     private static final int NODES = 19;
     private static final int SECONDS = 16;
     private static final int COUNTED_SECONDS = 5;
 
-    @Test
-    void oneLiarThatHasItselfAskedAgainAndAgainDoesNotSetTheBeat() {
-        var lie = new SimFault.Lie(List.of(NODES - 1), Insistent::new);
+    @ParameterizedTest
+    @ValueSource(ints = {1, (NODES - 1) / 3})
+    void liarsThatSayItAgainAndAgainDoNotSetTheBeat(int liars) {
+        var lie = new SimFault.Lie(IntStream.range(NODES - liars, NODES).boxed().toList(), Insistent::new);
 
         assertThat(lastRoundsOf(new Script(NODES).during(1, SECONDS, lie)))
                 .isCloseTo(lastRoundsOf(new Script(NODES)), withinPercentage(10));
@@ -39,7 +44,7 @@ class InsistentLiarTest {
     private static final class Insistent implements Middleman {
         private final Insider liar;
         private final Map<Integer, Long> dueMillis = new HashMap<>();
-        private Message.@Nullable Status feigned;
+        private Message.@Nullable Share feigned;
 
         Insistent(Insider liar) {
             this.liar = liar;
@@ -47,18 +52,12 @@ class InsistentLiarTest {
 
         @Override
         public void outgoing(int peer, Message message, Channel links) {
-            if (message instanceof Message.Status own) {
-                feigned = new Message.Status(
-                        own.epoch(),
-                        Math.max(0, own.certifiedHeight() - FRESH_ROUNDS),
-                        0,
-                        own.tips(),
-                        own.yourNewest(),
-                        own.votesFirst(),
-                        own.witness(),
-                        0);
+            if (message instanceof Message.Share own) {
+                feigned = new Message.Share(own.height(), own.certifiedHeight(), 60_000, own.signature());
+                links.pass(peer, feigned);
+            } else {
+                links.pass(peer, message);
             }
-            links.pass(peer, message instanceof Message.Echo echo ? new Message.Echo(echo.token(), 60_000) : message);
         }
 
         @Override
@@ -66,7 +65,7 @@ class InsistentLiarTest {
             replica.pass(peer, message);
             long nowMillis = liar.clock().nowMillis();
             if (feigned != null && nowMillis >= dueMillis.getOrDefault(peer, 0L)) {
-                dueMillis.put(peer, nowMillis + 1000 / STATUSES_PER_SECOND);
+                dueMillis.put(peer, nowMillis + LOOK_MILLIS);
                 liar.send(peer, feigned);
             }
         }

@@ -168,7 +168,7 @@ final class Specimens {
                         new Message.Held(0, 77, bits, new BitSet()),
                         new Message.Referrals(0, List.of(new Message.Referral(event.ref(), true, List.of(1, 2)))),
                         new Message.ReferredPull(new Message.Pull(0, List.of(EventRequest.exactly(event.ref())))),
-                        new Message.Echo(1, 0),
+                        new Message.Echo(1),
                         new Message.Question(EpochId.first(NETWORK), 1, 2, 3),
                         new Message.Answer(
                                 new Message.Question(EpochId.first(NETWORK), 1, 2, 3),
@@ -177,7 +177,7 @@ final class Specimens {
                                 event.signature()),
                         new Message.ForwardBatch(1, event.payload().items(), false),
                         new Message.Declined(1),
-                        new Message.Share(2, 1, BlsShare.of(new byte[BlsShare.BYTES])),
+                        new Message.Share(2, 1, 0, BlsShare.of(new byte[BlsShare.BYTES])),
                         new Message.AskBlock(1, true),
                         answerTo(new Message.AskBlock(1, true)),
                         new Message.AskOffer(),

@@ -34,16 +34,21 @@ public final class ShareDelivery {
     private final List<Held> held = new ArrayList<>();
     private long dueMillis = Long.MAX_VALUE;
     private long pushesSeen;
+    private long wantedRoundMillis;
 
     ShareDelivery(Peers peers, Clock clock) {
         this.peers = peers;
         this.clock = clock;
     }
 
+    Message.Share messageOf(long height, long certifiedHeight, BlsShare signature) {
+        return new Message.Share(height, certifiedHeight, wantedRoundMillis, signature);
+    }
+
     void send(BlockHeader block, int seats, BlsShare signature, long certifiedHeight) {
         long height = block.height();
         peers.sendToSeated(
-                peer -> collects(peer.id, height, seats), new Message.Share(height, certifiedHeight, signature));
+                peer -> collects(peer.id, height, seats), messageOf(height, certifiedHeight, signature));
         if (seats > COLLECTORS) {
             held.add(new Held(height, seats, signature));
             dueMillis = Math.min(dueMillis, clock.nowMillis() + HELD_SHARE_MILLIS);
@@ -55,7 +60,8 @@ public final class ShareDelivery {
     }
 
     /** After any push of this turn, so that both leave in one packet. Returns when to call again. */
-    long tick(long pushes, long certifiedHeight) {
+    long tick(long pushes, long certifiedHeight, long wantedRoundMillis) {
+        this.wantedRoundMillis = wantedRoundMillis;
         if (pushes != pushesSeen || clock.nowMillis() >= dueMillis) {
             pushesSeen = pushes;
             release(certifiedHeight);
@@ -68,7 +74,7 @@ public final class ShareDelivery {
         for (Held share : held) {
             peers.sendToSeated(
                     peer -> !collects(peer.id, share.height, share.seats),
-                    new Message.Share(share.height, certifiedHeight, share.signature));
+                    messageOf(share.height, certifiedHeight, share.signature));
         }
         held.clear();
         dueMillis = Long.MAX_VALUE;

@@ -1,5 +1,8 @@
 package coop.tidewater.replica.host;
 
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
 
@@ -36,11 +39,12 @@ public final class Tempo {
     private static final double MIN_SLACK = Integer.getInteger("smin",125)/100.;
     private static final double MAX_SLACK = Integer.getInteger("smax",150)/100.;
 
-    private static final int WISHES_KEPT = 15;
     private static final int ROUNDS_KEPT = 9;
 
-    /** If each node went by its own, the far ones would be the last to step. */
-    private final TrimmedMean wishesMillis = new TrimmedMean(WISHES_KEPT);
+    private record Wish(long millis, long heardMillis) {}
+
+    /** Each creator's newest. If each node went by its own, the far ones would be the last to step. */
+    private @Nullable Wish[] wishes = {};
 
     private final TrimmedMean reachMillis = new TrimmedMean(ROUNDS_KEPT);
     private final TrimmedMean quorumMillis = new TrimmedMean(ROUNDS_KEPT);
@@ -49,9 +53,11 @@ public final class Tempo {
     private double quickestMillis = 1;
     private double slowestMillis = 1;
     private double easyMillis = 1;
+    private double agreedMillis;
     private double slack = MAX_SLACK;
 
     public void keep(Pace pace, int rosterSize) {
+        wishes = new Wish[rosterSize];
         quickestMillis = pace.eventMillis();
         slowestMillis = Math.max(
                 Math.max(quickestMillis, Pace.usualEventMillis(rosterSize)), 1000 * rosterSize / FEW_EVENTS_PER_SECOND);
@@ -112,12 +118,25 @@ public final class Tempo {
         return (int) Math.min(relievingMillis(), eventMillis());
     }
 
-    public void heardOfWish(long millis) {
-        wishesMillis.add(Math.min(millis, Math.max(OVERDUE_MILLIS, (long) slowestMillis)));
+    /** @param creator -1 for a peer without a seat, which has no say */
+    public void heardOfWish(int creator, long millis, long nowMillis) {
+        if (creator >= 0) {
+            wishes[creator] = new Wish(millis, nowMillis);
+        }
+    }
+
+    /** This node's own wish stands in for the silent seats. So liars are under a third of the count, whenever and however often they speak. */
+    public void sweep(long nowMillis) {
+        long ownMillis = wishMillis();
+        long longestMillis = Math.max(OVERDUE_MILLIS, (long) slowestMillis);
+        agreedMillis = TrimmedMean.of(Arrays.stream(wishes)
+                .mapToLong(wish -> wish != null && nowMillis - wish.heardMillis <= STUCK_MILLIS ? wish.millis : ownMillis)
+                .map(millis -> Math.min(millis, longestMillis))
+                .toArray());
     }
 
     public int eventMillis() {
-        return (int) Math.max(quickestMillis, wishesMillis.get());
+        return (int) Math.max(quickestMillis, agreedMillis);
     }
 
     /** How long rounds do last, and so how much an event must carry, up to what peers take on its creator's word. */

@@ -14,10 +14,14 @@ final class TrimmedMean {
 
     void add(long sample) {
         samples[(int) (count++ % samples.length)] = sample;
-        long[] sorted = Arrays.copyOf(samples, (int) Math.min(count, samples.length));
-        Arrays.sort(sorted);
-        int third = sorted.length / 3;
-        mean = Arrays.stream(sorted, third, sorted.length - third)
+        mean = of(Arrays.copyOf(samples, (int) Math.min(count, samples.length)));
+    }
+
+    /** It sorts the array. */
+    static double of(long[] values) {
+        Arrays.sort(values);
+        int third = values.length / 3;
+        return Arrays.stream(values, third, values.length - third)
                 .asDoubleStream()
                 .average()
                 .orElseThrow();

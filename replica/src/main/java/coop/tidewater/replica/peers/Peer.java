@@ -55,7 +55,6 @@ public final class Peer {
 
     private long unechoedToken;
     private long lastToken;
-    private boolean hasAWish = true;
     private long roundTripMillis = LATE_MILLIS / 2;
 
     /** When it last sent an event of its own. */
@@ -135,18 +134,6 @@ public final class Peer {
             unechoedToken = lastToken;
         }
         return lastToken;
-    }
-
-    /** In its turn for a status. It can have itself sent many more, and must not set the length of rounds by their echoes. */
-    public void grantWish() {
-        hasAWish = true;
-    }
-
-    /** Whether its word on the length of rounds counts this time. */
-    public boolean spendWish() {
-        boolean counts = hasAWish;
-        hasAWish = false;
-        return counts;
     }
 
     /** Only the echo of the right token counts, or a liar could answer early and pass for the nearest peer. */

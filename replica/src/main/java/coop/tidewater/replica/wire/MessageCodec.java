@@ -113,14 +113,14 @@ final class MessageCodec {
                 encodeAnswer(answer.question(), answer.round(), answer.yourNewest(), out.octet(ANSWER));
                 answer.signature().encode(out);
             }
-            case Message.Echo echo -> out.octet(ECHO).varint(echo.token()).varint(echo.wantedRoundMillis());
+            case Message.Echo echo -> out.octet(ECHO).varint(echo.token());
             case Message.ForwardBatch batch -> {
                 out.octet(FORWARD_BATCH).varint(batch.number());
                 out.list(batch.items(), Item::encode).flag(batch.insists());
             }
             case Message.Declined declined -> out.octet(DECLINED).varint(declined.number());
             case Message.Share share -> {
-                out.octet(SHARE).varint(share.height()).varint(share.certifiedHeight());
+                out.octet(SHARE).varint(share.height()).varint(share.certifiedHeight()).varint(share.wantedRoundMillis());
                 share.signature().encode(out);
             }
             case Message.Certified certified -> certified.block().encode(out.octet(CERTIFIED));
@@ -191,11 +191,11 @@ final class MessageCodec {
                         in.varint() - 1,
                         in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
                         Signature.decode(in));
-            case ECHO -> new Message.Echo(in.varint(), in.varint());
+            case ECHO -> new Message.Echo(in.varint());
             case FORWARD_BATCH ->
                 new Message.ForwardBatch(in.varint(), in.list(Message.ForwardBatch.MAX_ITEMS, Item::decode), in.flag());
             case DECLINED -> new Message.Declined(in.varint());
-            case SHARE -> new Message.Share(in.varint(), in.varint(), BlsShare.decode(in));
+            case SHARE -> new Message.Share(in.varint(), in.varint(), in.varint(), BlsShare.decode(in));
             case CERTIFIED -> new Message.Certified(CertifiedHeader.decode(in));
             case SLICE ->
                 new Message.Slice(

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.host;
 
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,14 +53,33 @@ class TempoTest {
     void distanceSlowsItButNotTheClaimsOfAThird() {
         Tempo near = amongNodes(4);
         Tempo wide = amongNodes(4);
-        for (int echo = 0; echo < 100; echo++) {
-            near.heardOfWish(echo % 3 == 0 ? Long.MAX_VALUE : 1);
-            wide.sawRoundArrive(echo % 3 == 0 ? 5_000 : 75);
-            wide.heardOfWish(echo % 3 == 0 ? 0 : wide.wishMillis());
+        for (int round = 0; round < 100; round++) {
+            wide.sawRoundArrive(round % 3 == 0 ? 5_000 : 75);
+            for (int creator = 1; creator < 4; creator++) {
+                near.heardOfWish(creator, creator == 1 ? Long.MAX_VALUE : 1, round);
+                wide.heardOfWish(creator, creator == 1 ? 0 : wide.wishMillis(), round);
+            }
+            near.sweep(round);
+            wide.sweep(round);
         }
 
         assertThat(near.eventMillis()).isEqualTo(Pace.usualEventMillis(4));
         assertThat(wide.eventMillis()).isBetween(70, 80);
+    }
+
+    @Test
+    void aThirdThatSpeaksAllAtOnceOrAloneMovesNothingButAMajorityDoes() {
+        Tempo tempo = amongNodes(300);
+        tempo.sawRoundArrive(90);
+        IntStream.range(99, 300).forEach(creator -> tempo.heardOfWish(creator, 110, 0));
+
+        for (long nowMillis = 0; nowMillis < 10_000; nowMillis += 100) {
+            for (int liar = 0; liar < 99; liar++) {
+                tempo.heardOfWish(liar, nowMillis % 200 == 0 ? 60_000 : 0, nowMillis);
+            }
+            tempo.sweep(nowMillis);
+            assertThat(tempo.eventMillis()).isEqualTo(nowMillis <= STUCK_MILLIS ? 110 : 90);
+        }
     }
 
     @Test
