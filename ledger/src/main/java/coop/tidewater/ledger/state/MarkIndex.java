@@ -122,8 +122,8 @@ final class MarkIndex {
         }
     }
 
-    /** Leaves out the records that the array has lost. Only the writer may call it. */
-    synchronized void forgetUndone() {
+    /** Leaves out the records that the array has lost. */
+    void forgetUndone() {
         if (indexed > array.count()) {
             indexed = array.count();
             refill(slots.length);

@@ -18,6 +18,9 @@ public final class Spans {
         /** What a peer's event took to come, beyond the quickest on its link. */
         TRIP_DELAY,
 
+        /** How long it then waited for its parents. */
+        PARENT_WAIT,
+
         // The age of an own event.
         PUSHED,
         ORDERED,

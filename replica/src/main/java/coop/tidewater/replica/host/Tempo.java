@@ -32,12 +32,12 @@ public final class Tempo {
     /** A ledger that keeps up applies a round in less than the round lasted, so longer rounds cannot feed their own cause. */
     private static final double LAG_SHARE = 0.5;
 
-    /** The {@link #slack} settles where about one election in thirty is late. */
-    private static final double SLACK_PER_LATE_ELECTION = 0.05;
+    /** The {@link #slack} settles where about one election in thirteen is late. */
+    private static final double SLACK_PER_LATE_ELECTION = 0.06;
 
-    private static final double SLACK_PER_TIMELY_ELECTION = -0.0015;
-    private static final double MIN_SLACK = Integer.getInteger("smin",125)/100.;
-    private static final double MAX_SLACK = Integer.getInteger("smax",150)/100.;
+    private static final double SLACK_PER_TIMELY_ELECTION = -0.005;
+    private static final double MIN_SLACK = 1.15;
+    private static final double MAX_SLACK = 1.5;
 
     private static final int ROUNDS_KEPT = 9;
 
@@ -90,9 +90,8 @@ public final class Tempo {
         quorumMillis.add(millis);
     }
 
-    /** How long a node usually has its sources before it steps. */
-    public long spareMillis() {
-        return eventMillis() - Math.round(quorumMillis.get());
+    public long quorumMillis() {
+        return Math.round(quorumMillis.get());
     }
 
     /** The network's certificates are so far behind the order. */

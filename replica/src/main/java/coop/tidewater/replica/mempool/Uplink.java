@@ -28,7 +28,6 @@ public final class Uplink {
     private int listeners = 1;
     private long creators = 1;
     private long spentMillis;
-    private boolean isLight;
 
     Uplink(SendQueue sendQueue, Tempo tempo, Clock clock) {
         this.sendQueue = sendQueue;
@@ -41,11 +40,6 @@ public final class Uplink {
     public void pushesTo(int peers, long creatorCount) {
         listeners = Math.max(1, peers);
         creators = Math.clamp(creatorCount, 1, listeners);
-    }
-
-    /** Whether the next event is to carry only what no peer has room for. */
-    public void setLight(boolean isLight) {
-        this.isLight = isLight;
     }
 
     int eventMillis() {
@@ -81,7 +75,7 @@ public final class Uplink {
 
     /** What an event is filled to by choice. */
     long comfortableBytes() {
-        return isLight ? 0 : perEvent(ownPart(comfortableShare()));
+        return perEvent(ownPart(comfortableShare()));
     }
 
     long comfortableBytesOfPeer() {
@@ -90,7 +84,7 @@ public final class Uplink {
 
     /** What it is filled to for peers. A node whose link is weak takes nothing from them. */
     long hospitableBytes() {
-        return isLight || link.share() < 0.5 ? 0 : perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2));
+        return link.share() < 0.5 ? 0 : perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2));
     }
 
     /** How much one peer may have carried a second time. */

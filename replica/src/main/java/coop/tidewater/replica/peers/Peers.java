@@ -333,10 +333,14 @@ public final class Peers {
     }
 
     public @Nullable Peer choose(List<Peer> among, Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
+        return choose(among, CANDIDATES, isFit, cost);
+    }
+
+    public @Nullable Peer choose(List<Peer> among, int candidates, Predicate<Peer> isFit, ToDoubleFunction<Peer> cost) {
         Peer best = null;
         double bestCost = 0;
         int first = random.nextInt(Math.max(1, among.size()));
-        for (int draw = 0, found = 0; draw < among.size() && found < CANDIDATES; draw++) {
+        for (int draw = 0, found = 0; draw < among.size() && found < candidates; draw++) {
             Peer peer = drawn(among, first + draw);
             if (isFit.test(peer)) {
                 found++;

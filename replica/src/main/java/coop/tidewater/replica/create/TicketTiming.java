@@ -1,0 +1,31 @@
+package coop.tidewater.replica.create;
+
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.TICKET_GRACE_MILLIS;
+import static coop.tidewater.replica.Tuning.TICKET_MARGIN_MILLIS;
+
+/**
+ * A lowest ticket that reaches only some voters in time splits their votes, and nobody waits for it. So its holder sends it early if it has far
+ * to go, and not at all if it is late. Speed only: the order is safe with any tickets, or none.
+ *
+ * @param openRounds from the newest decided round to the ticket's
+ * @param hasSpareSeats if not, everybody needs every event anyway
+ * @param leewayMillis how long after the beat an event can leave this node, and still be a source of nearly all
+ */
+record TicketTiming(long openRounds, boolean hasSpareSeats, long leewayMillis) {
+    /** How long before the beat a low ticket is due. */
+    long leadMillis() {
+        return applies() ? Math.max(0, TICKET_MARGIN_MILLIS - leewayMillis) : 0;
+    }
+
+    /** An event that is later still is nobody's source, or else everybody is as late. */
+    boolean isTooLate(long afterBeatMillis) {
+        return applies() && afterBeatMillis > Math.max(0, leewayMillis) + TICKET_GRACE_MILLIS && afterBeatMillis < LATE_MILLIS;
+    }
+
+    /** Never in a draw. That needs every honest ticket, and an enemy that sees only packets must not be able to tell the lowest. */
+    private boolean applies() {
+        return hasSpareSeats && openRounds <= FRESH_ROUNDS;
+    }
+}
