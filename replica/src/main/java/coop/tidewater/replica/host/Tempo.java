@@ -39,6 +39,9 @@ public final class Tempo {
     private static final double MIN_SLACK = 1.15;
     private static final double MAX_SLACK = 1.5;
 
+    /** Of the wishes, at each end. With only a third, liars would bring the most extreme honest ones into the mean. */
+    private static final double TRIMMED_SHARE = 0.4;
+
     private static final int ROUNDS_KEPT = 9;
 
     private record Wish(long millis, long heardMillis) {}
@@ -128,10 +131,11 @@ public final class Tempo {
     public void sweep(long nowMillis) {
         long ownMillis = wishMillis();
         long longestMillis = Math.max(OVERDUE_MILLIS, (long) slowestMillis);
-        agreedMillis = TrimmedMean.of(Arrays.stream(wishes)
+        long[] wantedMillis = Arrays.stream(wishes)
                 .mapToLong(wish -> wish != null && nowMillis - wish.heardMillis <= STUCK_MILLIS ? wish.millis : ownMillis)
                 .map(millis -> Math.min(millis, longestMillis))
-                .toArray());
+                .toArray();
+        agreedMillis = TrimmedMean.of(wantedMillis, (int) (TRIMMED_SHARE * wishes.length));
     }
 
     public int eventMillis() {

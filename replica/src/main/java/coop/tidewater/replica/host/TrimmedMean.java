@@ -14,14 +14,14 @@ final class TrimmedMean {
 
     void add(long sample) {
         samples[(int) (count++ % samples.length)] = sample;
-        mean = of(Arrays.copyOf(samples, (int) Math.min(count, samples.length)));
+        int held = (int) Math.min(count, samples.length);
+        mean = of(Arrays.copyOf(samples, held), held / 3);
     }
 
-    /** It sorts the array. */
-    static double of(long[] values) {
+    /** Without so many at each end. It sorts the array. */
+    static double of(long[] values, int trimmed) {
         Arrays.sort(values);
-        int third = values.length / 3;
-        return Arrays.stream(values, third, values.length - third)
+        return Arrays.stream(values, trimmed, values.length - trimmed)
                 .asDoubleStream()
                 .average()
                 .orElseThrow();
