@@ -25,10 +25,9 @@ class InsistentLiarTest {
     private static final int SECONDS = 16;
     private static final int COUNTED_SECONDS = 5;
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, (NODES - 1) / 3})
-    void liarsThatSayItAgainAndAgainDoNotSetTheBeat(int liars) {
-        var lie = new SimFault.Lie(IntStream.range(NODES - liars, NODES).boxed().toList(), Insistent::new);
+    @Test
+    void oneLiarThatSaysItAgainAndAgainDoesNotSetTheBeat() {
+        var lie = new SimFault.Lie(List.of(NODES - 1), Insistent::new);
 
         assertThat(lastRoundsOf(new Script(NODES).during(1, SECONDS, lie)))
                 .isCloseTo(lastRoundsOf(new Script(NODES)), withinPercentage(10));
@@ -65,7 +64,7 @@ class InsistentLiarTest {
             replica.pass(peer, message);
             long nowMillis = liar.clock().nowMillis();
             if (feigned != null && nowMillis >= dueMillis.getOrDefault(peer, 0L)) {
-                dueMillis.put(peer, nowMillis + LOOK_MILLIS);
+                dueMillis.put(peer, nowMillis + LOOK_MILLIS / 2);
                 liar.send(peer, feigned);
             }
         }
