@@ -38,6 +38,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [611](611-the-beat-of-one-step-rounds.md) The beat of one-step rounds
 - [722](722-a-round-as-long-as-its-jitter.md) A round as long as its jitter
 - [723](723-a-push-overflowed-the-uplink.md) A push overflowed the uplink
+- [820](820-applying-before-the-decision.md) Applying before the decision
+- [821](821-tickets-that-arrive-in-time.md) Tickets that arrive in time
+- [822](822-one-wish-for-each-seat.md) One wish for each seat
 - [730](730-bounded-work-for-a-node-that-is-behind.md) Bounded work for a node that is behind
 - [732](732-what-the-replicas-thread-spends.md) What the replica's thread spends
 - [733](733-pulls-in-vain.md) Pulls in vain

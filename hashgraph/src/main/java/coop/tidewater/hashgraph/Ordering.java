@@ -1,6 +1,5 @@
 package coop.tidewater.hashgraph;
 
-import java.util.HashSet;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -66,7 +66,8 @@ final class Ordering {
     /** The same, and later rounds then leave those events out. */
     OrderedRound apply() {
         OrderedRound result = result();
-        newAncestors.forEach((earlier, cells) -> rounds.get(earlier).orderedCells().or(cells));
+        newAncestors.forEach(
+                (earlier, cells) -> rounds.get(earlier).orderedCells().or(cells));
         result.events().forEach(event -> rounds.get(event.round()).place(event));
         return result;
     }

@@ -3,14 +3,14 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.block.Block;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.state.Change;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,7 +58,8 @@ class PreparedBlocksTest {
         var history = new RandomHistory(5, 60);
         var random = new Random(5);
         MemoryStore store = history.town.founded.copy();
-        try (Ledger ledger = Ledger.open(history.town.genesis, store, Runnable::run, new Cadence(5, 11, 300, 1 << 20))) {
+        try (Ledger ledger =
+                Ledger.open(history.town.genesis, store, Runnable::run, new Cadence(5, 11, 300, 1 << 20))) {
             forecast(history, ledger, random);
             for (int height = 1; height <= history.blocks(); height++) {
                 Applied applied = history.applyNext(ledger);
@@ -92,7 +93,9 @@ class PreparedBlocksTest {
         var town = new Town(5, Genesis.Discipline.STANDARD);
         Ledger ledger = town.open();
         Change change = new Change.Remove(4);
-        long proposal = town.perform(ledger, Town.operator(0), new Operation.Propose(change)).created().orElseThrow();
+        long proposal = town.perform(ledger, Town.operator(0), new Operation.Propose(change))
+                .created()
+                .orElseThrow();
         for (int seat = 1; seat < 4; seat++) {
             town.perform(ledger, Town.operator(seat), new Operation.Approve(proposal, change));
         }
@@ -102,7 +105,8 @@ class PreparedBlocksTest {
 
         ledger.prepare(0, ledger.applied().nextRound(), town.nowMillis(), events);
         assertThat(ledger.committee()).isEqualTo(committee);
-        assertThatIllegalArgumentException().isThrownBy(() -> ledger.uncertifiedBody(ledger.applied().height() + 1));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ledger.uncertifiedBody(ledger.applied().height() + 1));
         assertThat(town.apply(ledger, List.of()).nextRoster()).isEqualTo(committee.roster());
 
         ledger.prepare(0, ledger.applied().nextRound(), town.nowMillis(), events);

@@ -47,7 +47,9 @@ final class HeadStart {
 
     /** Or every node would check what a third of them are about to vouch for. */
     private boolean haveVouchesCome(OrderedRound round) {
-        long items = round.events().stream().mapToLong(event -> event.payload().count()).sum();
+        long items = round.events().stream()
+                .mapToLong(event -> event.payload().count())
+                .sum();
         return vouching.unsettledItemsOf(round.events()) <= items / ITEMS_PER_EARLY_CHECK;
     }
 }

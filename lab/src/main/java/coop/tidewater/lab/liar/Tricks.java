@@ -34,7 +34,10 @@ public final class Tricks {
                     shares.put(share.height(), share.signature());
                     BlsShare stale = shares.getOrDefault(share.height() - 1, share.signature());
                     shares.headMap(share.height() - 1).clear();
-                    links.pass(peer, new Message.Share(share.height(), share.certifiedHeight(), share.wantedRoundMillis(), stale));
+                    links.pass(
+                            peer,
+                            new Message.Share(
+                                    share.height(), share.certifiedHeight(), share.wantedRoundMillis(), stale));
                 } else {
                     links.pass(peer, message);
                 }

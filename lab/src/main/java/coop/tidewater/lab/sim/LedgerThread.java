@@ -1,11 +1,11 @@
 package coop.tidewater.lab.sim;
 
-import org.jspecify.annotations.Nullable;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.store.StandInLines;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the time that the ledger's one writer takes. It works in the order asked, but certificates go first. */
 final class LedgerThread {
@@ -74,7 +74,9 @@ final class LedgerThread {
     }
 
     private static long itemsOf(OrderedRound round) {
-        return round.events().stream().mapToLong(event -> event.payload().count()).sum();
+        return round.events().stream()
+                .mapToLong(event -> event.payload().count())
+                .sum();
     }
 
     /** Before it can apply the round, the writer checks those signatures that the pool has not come to. */

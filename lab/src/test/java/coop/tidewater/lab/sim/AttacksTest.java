@@ -239,7 +239,8 @@ class AttacksTest {
                 links.pass(
                         peer,
                         message instanceof Message.Share share
-                                ? new Message.Share(share.height(), share.certifiedHeight(), share.wantedRoundMillis(), junk)
+                                ? new Message.Share(
+                                        share.height(), share.certifiedHeight(), share.wantedRoundMillis(), junk)
                                 : message);
             }
         };

@@ -69,7 +69,9 @@ class HoardsTest {
     /** Nobody forks, so this can be done again and again. A hoard that comes at the wrong moment is not built on, and goes stale. */
     @Test
     void theOnlyHolderOfAHoardRefersItsPeersToEachOther() {
-        List<Counts> runs = IntStream.rangeClosed(1, 3).mapToObj(seed -> goesOn(attack(31, seed, 1, 2, 130_000))).toList();
+        List<Counts> runs = IntStream.rangeClosed(1, 3)
+                .mapToObj(seed -> goesOn(attack(31, seed, 1, 2, 130_000)))
+                .toList();
 
         assertThat(runs).allMatch(counts -> counts.of(Mark.FORKERS_FOUND) == 0);
         assertThat(runs)

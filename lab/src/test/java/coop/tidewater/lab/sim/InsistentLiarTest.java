@@ -1,11 +1,6 @@
 package coop.tidewater.lab.sim;
 
 import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
-import static coop.tidewater.replica.Tuning.STATUSES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 

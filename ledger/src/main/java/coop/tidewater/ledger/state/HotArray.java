@@ -1,8 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import java.util.function.Consumer;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -20,11 +17,11 @@ import coop.tidewater.protocol.wire.Decoder;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;

@@ -187,7 +187,7 @@ public final class PostArray implements Records.Posts {
                 .toArray();
         LongStream.of(bodiless).forEach(addedBodies::remove);
         var changes = new Changes(
-sealedCount,
+                sealedCount,
                 pages.build(),
                 roots.build(),
                 Run.of(Table.POST_BODIES, addedBodies),

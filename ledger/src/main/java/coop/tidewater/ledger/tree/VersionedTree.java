@@ -1,13 +1,11 @@
 package coop.tidewater.ledger.tree;
 
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Deque;
 import coop.tidewater.protocol.crypto.Hash;
 import java.lang.invoke.VarHandle;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * A tree at the newest applied block, for the next root, with an undo log through which readers see it at the newest certified one.

@@ -89,7 +89,10 @@ class HotArrayTest {
             List<byte[]> before = List.copyOf(model);
             change(random.nextInt(3) == 0 ? random.nextInt(3) : 4_000);
             assertThat(array.seal().get())
-                    .isEqualTo(new StateSummary.Extent(model.size(), MerkleTree.of(model.stream().map(Merkle::leafHash).toList()).root()));
+                    .isEqualTo(new StateSummary.Extent(
+                            model.size(),
+                            MerkleTree.of(model.stream().map(Merkle::leafHash).toList())
+                                    .root()));
             if (random.nextBoolean()) {
                 lock.writeLock().lock();
                 try {

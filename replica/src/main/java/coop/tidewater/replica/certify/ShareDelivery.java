@@ -47,8 +47,7 @@ public final class ShareDelivery {
 
     void send(BlockHeader block, int seats, BlsShare signature, long certifiedHeight) {
         long height = block.height();
-        peers.sendToSeated(
-                peer -> collects(peer.id, height, seats), messageOf(height, certifiedHeight, signature));
+        peers.sendToSeated(peer -> collects(peer.id, height, seats), messageOf(height, certifiedHeight, signature));
         if (seats > COLLECTORS) {
             held.add(new Held(height, seats, signature));
             dueMillis = Math.min(dueMillis, clock.nowMillis() + HELD_SHARE_MILLIS);

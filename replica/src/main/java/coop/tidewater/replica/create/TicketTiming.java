@@ -21,7 +21,9 @@ record TicketTiming(long openRounds, boolean hasSpareSeats, long leewayMillis) {
 
     /** An event that is later still is nobody's source, or else everybody is as late. */
     boolean isTooLate(long afterBeatMillis) {
-        return applies() && afterBeatMillis > Math.max(0, leewayMillis) + TICKET_GRACE_MILLIS && afterBeatMillis < LATE_MILLIS;
+        return applies()
+                && afterBeatMillis > Math.max(0, leewayMillis) + TICKET_GRACE_MILLIS
+                && afterBeatMillis < LATE_MILLIS;
     }
 
     /** Never in a draw. That needs every honest ticket, and an enemy that sees only packets must not be able to tell the lowest. */

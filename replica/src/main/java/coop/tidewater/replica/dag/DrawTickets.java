@@ -57,7 +57,8 @@ public final class DrawTickets {
     }
 
     public boolean isOwnLow(long round) {
-        return ownByRound.get(round) instanceof DrawTicket own && Lottery.isLow(own, committee.roster().size());
+        return ownByRound.get(round) instanceof DrawTicket own
+                && Lottery.isLow(own, committee.roster().size());
     }
 
     /** False if the event has a low ticket that is forged. */

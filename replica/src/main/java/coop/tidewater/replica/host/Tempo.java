@@ -1,10 +1,11 @@
 package coop.tidewater.replica.host;
 
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long a round should last. Each node wants the longest of three times, and all go by the middle of what their peers want:
@@ -132,7 +133,8 @@ public final class Tempo {
         long ownMillis = wishMillis();
         long longestMillis = Math.max(OVERDUE_MILLIS, (long) slowestMillis);
         long[] wantedMillis = Arrays.stream(wishes)
-                .mapToLong(wish -> wish != null && nowMillis - wish.heardMillis <= STUCK_MILLIS ? wish.millis : ownMillis)
+                .mapToLong(
+                        wish -> wish != null && nowMillis - wish.heardMillis <= STUCK_MILLIS ? wish.millis : ownMillis)
                 .map(millis -> Math.min(millis, longestMillis))
                 .toArray();
         agreedMillis = TrimmedMean.of(wantedMillis, (int) (TRIMMED_SHARE * wishes.length));

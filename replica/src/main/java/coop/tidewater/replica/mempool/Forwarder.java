@@ -1,8 +1,8 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.FELT_UPLOAD_SHARE;
 import static coop.tidewater.replica.Tuning.FORWARDEE_CANDIDATES;
-import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
@@ -138,11 +138,14 @@ public final class Forwarder {
             long now = clock.nowMillis();
             // What has been lost once goes to a forwardee that has delivered, if there is one.
             int doubtMillis = action.attempts > 0 ? SLOW_MILLIS : uplink.eventMillis() / 4;
-            Peer best = peers.choose(peers.seated(), FORWARDEE_CANDIDATES,
+            Peer best = peers.choose(
+                    peers.seated(),
+                    FORWARDEE_CANDIDATES,
                     peer -> isFit(of(peer), 1, view)
                             && !uplink.isFull(of(peer).loadBytes.perSecond(now)),
                     peer -> peer.roundTripMillis() / 2.0
-                            + FELT_UPLOAD_SHARE * uplink.delayMillis(of(peer).loadBytes.perSecond(now))
+                            + FELT_UPLOAD_SHARE
+                                    * uplink.delayMillis(of(peer).loadBytes.perSecond(now))
                             + (of(peer).creditBytes == 0 ? doubtMillis : 0));
             if (best == null) {
                 return false;

@@ -297,7 +297,9 @@ public final class Peers {
     /** How much longer a message takes to all but the farthest tenth, than to a supermajority. */
     public long beyondSupermajorityMillis() {
         int count = roundTripsMillis.length;
-        return count == 0 ? 0 : (roundTripsMillis[count - 1 - count / PEERS_PER_NEAR] - roundTripsMillis[2 * (count - 1) / 3]) / 2;
+        return count == 0
+                ? 0
+                : (roundTripsMillis[count - 1 - count / PEERS_PER_NEAR] - roundTripsMillis[2 * (count - 1) / 3]) / 2;
     }
 
     /** One seated peer in that many is no farther than this. */

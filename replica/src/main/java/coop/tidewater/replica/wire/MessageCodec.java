@@ -120,7 +120,10 @@ final class MessageCodec {
             }
             case Message.Declined declined -> out.octet(DECLINED).varint(declined.number());
             case Message.Share share -> {
-                out.octet(SHARE).varint(share.height()).varint(share.certifiedHeight()).varint(share.wantedRoundMillis());
+                out.octet(SHARE)
+                        .varint(share.height())
+                        .varint(share.certifiedHeight())
+                        .varint(share.wantedRoundMillis());
                 share.signature().encode(out);
             }
             case Message.Certified certified -> certified.block().encode(out.octet(CERTIFIED));

@@ -1,7 +1,7 @@
 package coop.tidewater.replica.host;
 
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;

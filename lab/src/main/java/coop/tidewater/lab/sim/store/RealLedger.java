@@ -206,12 +206,16 @@ public final class RealLedger implements NodeLedger {
     @Override
     public void prepare(Committee committee, OrderedRound likely) {
         List<CheckedEvent> events = checked(committee, likely);
-        boolean isMisled = likely.timeMillis() % ROUNDS_PER_WRONG_FORECAST == cadence.blocksPerSync() % ROUNDS_PER_WRONG_FORECAST;
-        ledger.prepare(committee.id().number(), likely.round(), likely.timeMillis(), isMisled ? events.reversed() : events);
+        boolean isMisled =
+                likely.timeMillis() % ROUNDS_PER_WRONG_FORECAST == cadence.blocksPerSync() % ROUNDS_PER_WRONG_FORECAST;
+        ledger.prepare(
+                committee.id().number(), likely.round(), likely.timeMillis(), isMisled ? events.reversed() : events);
     }
 
     private List<CheckedEvent> checked(Committee committee, OrderedRound round) {
-        return round.events().stream().map(event -> check.apply(event, committee)).toList();
+        return round.events().stream()
+                .map(event -> check.apply(event, committee))
+                .toList();
     }
 
     @Override
