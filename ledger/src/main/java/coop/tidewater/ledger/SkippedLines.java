@@ -34,7 +34,7 @@ final class SkippedLines {
     private static final int MAX_STRETCH_ACTIONS = 1 << 13;
 
     private static final int MAX_STRETCH_BLOCKS = 1 << 10;
-    private static final int ACCOUNTS_PER_BATCH = 1 << 16;
+    private static final int ACCOUNTS_PER_BATCH = 1 << 18;
 
     /** The blocks above {@code afterHeight} lack their lines, up to {@code height}. The gap's table has the chains as they were there. */
     private record Gap(long afterHeight, long height) {

@@ -63,7 +63,7 @@ final class StateHolder {
         try {
             Optional<Staging.Whole> staged = vault.staging().committed();
             if (staged.isPresent()) {
-                install(staged.get());
+                install(staged.get(), Optional.empty());
             } else if (hasState()) {
                 vault.pruner().opened(books().state(), () -> books().replayOwnBlocks(vault.history()));
             }
@@ -150,7 +150,7 @@ final class StateHolder {
             if (hasState()) {
                 var staged = new Staging.Whole(goal.block, goal.changes, whole.bytes());
                 vault.staging().commit(staged);
-                install(staged);
+                install(staged, Optional.of(goal.restoration));
             } else {
                 arriveAt(goal, whole.summary());
             }
@@ -159,9 +159,10 @@ final class StateHolder {
     }
 
     /** The only moment at which a good state is given up. It needs no peer, and can be done again after a crash. */
-    private void install(Staging.Whole staged) {
+    private void install(Staging.Whole staged, Optional<Restoration> stagedBy) {
         BlockHeader header = staged.block().header();
         var inPlace = new Restoration(vault.staging(), Restoration.Place.TABLES, onDisk(), header);
+        stagedBy.ifPresent(inPlace::takeTreesOf);
         lastSeen = certified();
         dropState();
         inPlace.take(PieceId.manifestOf(header), staged.manifest());

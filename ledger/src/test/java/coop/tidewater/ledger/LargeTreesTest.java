@@ -51,6 +51,24 @@ class LargeTreesTest {
         assertThat(pagesOf(ledger)).hasSizeGreaterThan(40).isEqualTo(pagesOf(donor));
     }
 
+    @Test
+    void aPageThatWasStagedForAnEarlierSnapshotIsNotInstalled() {
+        act(100, 101, new Operation.Leave(0));
+        act(5_000, 5_001, new Operation.Leave(0));
+        MemoryStore disk = founded.copy();
+        long key = TreePages.keyOf(new Owner(Owner.Kind.SPACE, 0), 20);
+        assertThat(disk.get(Table.TREE_PAGES, key)).isPresent();
+        disk.write(List.of(Run.of(
+                Table.STAGED_TREE_PAGES,
+                key,
+                disk.get(Table.TREE_PAGES, key + 1).orElseThrow())));
+        Ledger ledger = open(disk);
+
+        pagesToRestore(ledger);
+
+        assertThat(pagesOf(ledger)).isEqualTo(pagesOf(donor));
+    }
+
     /** Pages merge and their numbers are used again, so the disk keeps some that are no longer in the tree. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

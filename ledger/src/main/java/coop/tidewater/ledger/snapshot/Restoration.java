@@ -63,6 +63,7 @@ public final class Restoration {
 
     private final Optional<GoodState> onDisk;
     private @Nullable Manifest manifest;
+    private Optional<TreeRestoration> stagedTrees = Optional.empty();
     private boolean isAfresh = true;
 
     /** @param onDisk if there is one. It saves reading and hashing all of it */
@@ -75,6 +76,11 @@ public final class Restoration {
         this.height = block.height();
         this.trees = new TreeRestoration(staging, place, block.stateRoot());
         need(PieceId.manifestOf(block));
+    }
+
+    /** Only for speed, in place: it takes the trees that a whole restoration to the same block has just staged, and seeks none. */
+    public void takeTreesOf(Restoration staged) {
+        stagedTrees = Optional.of(staged.trees);
     }
 
     /** Present once every piece has been submitted to the disk. */
@@ -128,6 +134,7 @@ public final class Restoration {
             staging.beginOverwriting();
         }
         disk.drain();
+        stagedTrees.ifPresent(TreeRestoration::moveIntoPlace);
         try (Store.View held = store.view()) {
             for (HotTable hot : HotTable.ALL) {
                 offered.piecesOf(hot).forEach(piece -> compare(piece, offered, held));
@@ -160,7 +167,7 @@ public final class Restoration {
     /** To be called before these proved records are written. */
     private void seekTreesOf(Run records) {
         for (Owner.Kind kind : Owner.Kind.values()) {
-            if (records.table().contents().equals(Optional.of(kind.table()))) {
+            if (stagedTrees.isEmpty() && records.table().contents().equals(Optional.of(kind.table()))) {
                 Function<byte[], Optional<PageRef>> rootOf =
                         record -> Decoder.whole(record, kind.table().decoder()).rootPage();
                 var roots = new TreeMap<Long, PageRef>();

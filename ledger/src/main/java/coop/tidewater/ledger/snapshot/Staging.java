@@ -66,13 +66,11 @@ public record Staging(Store store, WriteBehind disk) {
         return disk.get(Table.STAGED_SNAPSHOT, OVERWRITING).isPresent();
     }
 
-    /** Submits the batch that completes a snapshot, and clears all this away with it. */
+    /** Clears all this away, and submits the batch that completes a snapshot. The tables are whole by now, so a restart between the two needs no chunk. */
     public void clearWith(Batch batch) {
         batch.add(Run.of(Table.STAGED_SNAPSHOT, 0, new byte[0]));
         batch.add(Run.of(Table.STAGED_SNAPSHOT, OVERWRITING, new byte[0]));
-        disk.drain();
-        store.scan(Table.STAGED_TREE_PAGES, pages -> batch.add(pages.deletions()));
-        store.scan(Table.STAGED_PIECES, chunks -> batch.add(chunks.deletions()));
+        disk.then(_ -> List.of(Table.STAGED_TREE_PAGES, Table.STAGED_PIECES).forEach(store::clear));
         disk.submit(batch);
     }
 

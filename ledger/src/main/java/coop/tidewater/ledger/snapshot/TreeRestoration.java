@@ -11,6 +11,7 @@ import coop.tidewater.protocol.tree.TreePage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * The part of a {@link Restoration} that gathers the owners' trees, from the top down. A page is asked for only once a proved record or
@@ -34,6 +36,9 @@ final class TreeRestoration {
     private final NavigableMap<Long, Sought> unasked = new TreeMap<>();
     private final Map<PieceId, List<Sought>> asked = new HashMap<>();
     private final SortedMap<Long, byte[]> unwritten = new TreeMap<>();
+
+    /** Of the staged pages, those of this snapshot. An earlier attempt may have left others. */
+    private final LongStream.Builder stagedKeys = LongStream.builder();
 
     TreeRestoration(Staging staging, Restoration.Place place, Hash stateRoot) {
         this.staging = staging;
@@ -79,6 +84,8 @@ final class TreeRestoration {
         }
         if (inPlace.isEmpty() && place == Restoration.Place.TABLES) {
             write(sought.key, page.get());
+        } else if (inPlace.isEmpty()) {
+            stagedKeys.add(sought.key);
         }
         seekChildren(sought, page.get());
     }
@@ -140,7 +147,29 @@ final class TreeRestoration {
         return requests;
     }
 
+    /** Submits all that it has staged to the ledger's own table. In order of key, that takes a tenth of what seeking it again would. */
+    void moveIntoPlace() {
+        long[] keys = stagedKeys.build().sorted().toArray();
+        try (Store.View held = staging.store().view()) {
+            Run some = held.range(Table.STAGED_TREE_PAGES, 0, Long.MAX_VALUE, Chunk.FULL_BYTES);
+            while (some.size() > 0) {
+                var pages = Run.Builder.ofExactly(Table.TREE_PAGES, some.size(), some.values().length);
+                for (int i = 0; i < some.size(); i++) {
+                    if (Arrays.binarySearch(keys, some.key(i)) >= 0) {
+                        pages.add(some.key(i), some.values(), some.start(i), some.length(i));
+                    }
+                }
+                staging.submit(pages.build());
+                some = held.range(
+                        Table.STAGED_TREE_PAGES, some.key(some.size() - 1) + 1, Long.MAX_VALUE, Chunk.FULL_BYTES);
+            }
+        }
+    }
+
     private void write(long key, byte[] page) {
+        if (place == Restoration.Place.STAGING) {
+            stagedKeys.add(key);
+        }
         unwritten.put(key, page);
         if (unwritten.size() >= HotTable.PIECE_RECORDS) {
             flush();

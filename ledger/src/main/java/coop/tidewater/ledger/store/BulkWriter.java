@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -31,7 +32,8 @@ final class BulkWriter {
     /** Gives the runs that it has left for the usual way. */
     synchronized List<Run> write(List<Run> runs) {
         var left = new ArrayList<>(runs);
-        for (Table table : Table.BULK) {
+        boolean isByItself = runs.size() == 1 && runs.getFirst().table() == Table.BULK_BY_ITSELF;
+        for (Table table : isByItself ? Set.of(Table.BULK_BY_ITSELF) : Table.BULK) {
             List<Run> own = runs.stream()
                     .filter(run -> run.table() == table && run.size() > 0)
                     .toList();

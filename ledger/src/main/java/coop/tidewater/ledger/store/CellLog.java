@@ -318,6 +318,15 @@ public final class CellLog implements Store {
     }
 
     @Override
+    public void clear(Table table) {
+        if (table == LOGGED) {
+            Store.super.clear(table);
+        } else {
+            store.clear(table);
+        }
+    }
+
+    @Override
     public void forgetBelow(Table table, long key) {
         store.forgetBelow(table, key);
     }

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.store;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,6 +24,13 @@ public interface Store extends AutoCloseable {
     void write(List<Run> runs);
 
     void sync();
+
+    /** Deletes all of a table's records, in order with the writes. */
+    default void clear(Table table) {
+        var deletions = new ArrayList<Run>();
+        scan(table, records -> deletions.add(records.deletions()));
+        write(deletions);
+    }
 
     /** The state's tables as they are now, which later writes do not change. It costs no copy of them. */
     View view();
