@@ -43,6 +43,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private final Tap tap;
     private final Runnable posted;
     private final StageTimer stages;
+    private final EpochChangeTimer epochChanges;
     private final SeatWatch seats;
     private final Lifecycle lifecycle;
     private final StageMetrics stageMetrics = new StageMetrics();
@@ -63,6 +64,7 @@ final class ReplicaLoop implements Mesh.Listener {
         this.lifecycle = new Lifecycle(self, threads, clock);
         this.replicaClock = new SteppedClock(clock);
         this.stages = new StageTimer(replicaClock);
+        this.epochChanges = new EpochChangeTimer(replicaClock);
         this.seats = new SeatWatch(self, replicaClock::nowMillis);
     }
 
@@ -109,6 +111,10 @@ final class ReplicaLoop implements Mesh.Listener {
     /** For the loop's own thread only. */
     StageTimer stages() {
         return stages;
+    }
+
+    EpochChangeTimer epochChanges() {
+        return epochChanges;
     }
 
     StageMetrics stageMetrics() {

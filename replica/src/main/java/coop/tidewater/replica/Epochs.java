@@ -65,6 +65,7 @@ final class Epochs {
         Epoch epoch = begin(sawItEnd && ended.guard.wasOpenBy(last.round()));
         // The ended epoch's proofs of forks may not have been ordered.
         epoch.forks.inheritFrom(ended.forks);
+        epoch.vouching.inheritFrom(ended.vouching);
         early.handOver(epoch::receive);
         return epoch;
     }

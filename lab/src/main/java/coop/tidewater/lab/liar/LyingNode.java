@@ -135,6 +135,8 @@ public final class LyingNode implements Tap, Insider {
             case "sync" -> middleman.gagsReplica();
             // The replica comes to see the forks that were made in its name, and would stop.
             case "halt" -> hasLied;
+            // Its ledger would apply its own forgeries unchecked, differ from the network's, and stop.
+            case "trust" -> hasLied && isOwn(((Event) arguments[0]).ref());
             default -> false;
         };
     }

@@ -81,7 +81,7 @@ final class Backlog {
         }
     }
 
-    /** It goes first, but at the release rate: at an epoch's end that is a second or two of the whole network's actions. */
+    /** It goes first, but at the release rate. */
     void putBack(Outgoing outgoing) {
         if (!outgoing.isSettled) {
             outgoing.isCharged = false;

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import coop.tidewater.protocol.roster.Roster;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.FELT_UPLOAD_SHARE;
 import static coop.tidewater.replica.Tuning.FORWARDEE_CANDIDATES;
@@ -215,8 +216,13 @@ public final class Forwarder {
         from.unseen.removeIf(batch -> batch.number == number && backOff(from, batch));
     }
 
-    void recallAll() {
-        forwardees.forEach(from -> from.unseen.removeIf(batch -> recall(from, batch)));
+    /** Forwardees keep their batches from one epoch to the next. */
+    void enter(Roster next) {
+        round = 0;
+        for (Forwardee from : forwardees) {
+            from.unseen.removeIf(batch -> !from.peer.holdsItsSeatIn(next) && recall(from, batch));
+            from.unseen.replaceAll(batch -> new Batch(batch.number, batch.actions, batch.bytes, clock.nowMillis(), FRESH_ROUNDS));
+        }
     }
 
     /** A forwardee is blamed only if others have been able to carry, so that the fault is not this node's or the network's. */

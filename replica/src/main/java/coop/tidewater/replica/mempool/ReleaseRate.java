@@ -38,7 +38,7 @@ final class ReleaseRate {
     private boolean isLimited;
     private double costPerSecond;
     private double burstCost;
-    private long easingUntilMillis = Long.MIN_VALUE;
+    
 
     boolean isLimited() {
         return isLimited;
@@ -52,26 +52,17 @@ final class ReleaseRate {
         pace.spend(isLimited ? cost : 0);
     }
 
-    /** For a backlog that no ledger has felt yet: it leaves at about twice the rate at which it came. */
-    void easeOut(long nowMillis) {
-        easingUntilMillis = nowMillis + SLOW_MILLIS;
-        isLimited = true;
-        costPerSecond = 0;
-        burstCost = 0;
-    }
-
     void steer(long nowMillis, Load load, Demand demand) {
         // Small blocks make the ledgers seem slow, so a forecast alone holds nothing back.
         boolean isLagging = load.lagMillis > (load.queueMillis > 2 * LATE_MILLIS ? LATE_MILLIS / 2 : 2 * LATE_MILLIS);
-        boolean isEasing = nowMillis < easingUntilMillis;
-        isLimited = isLagging || isEasing || demand.oldestMillis > (isLimited ? SWEEP_MILLIS : LATE_MILLIS);
+        isLimited = isLagging || demand.oldestMillis > (isLimited ? SWEEP_MILLIS : LATE_MILLIS);
         // The queue shows a round or two late, so a shorter one would swing.
         double targetMillis = Math.max(LATE_MILLIS / 2, 2 * load.roundMillis)
                 + LATE_MILLIS * Math.sqrt((double) demand.modestMillis / STUCK_MILLIS);
         double ratio = targetMillis / Math.max(1, load.queueMillis);
         // A node with far less demand than the mean one gets served is not held back for the others' sake.
         costPerSecond = Math.max(
-                demand.costPerSecond * Math.min(ratio * ratio, isEasing ? 2 : MAX_TIMES_DEMAND),
+                demand.costPerSecond * Math.min(ratio * ratio, MAX_TIMES_DEMAND),
                 MODEST_BYTES + load.meanActionsPerSecond * IncomingAction.OVERHEAD_BYTES / 2);
         burstCost = costPerSecond * 2 * load.roundMillis / 1000;
     }

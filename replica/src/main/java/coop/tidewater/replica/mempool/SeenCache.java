@@ -59,8 +59,13 @@ final class SeenCache {
         return false;
     }
 
-    void forget() {
-        marks = new int[marks.length];
+    void forget(Payload payload) {
+        for (long tag : payload.tags()) {
+            int row = rowOf(tag);
+            for (int place = row; place < row + PLACES_PER_ROW; place++) {
+                marks[place] = marks[place] == markOf(tag) ? 0 : marks[place];
+            }
+        }
     }
 
     private int rowOf(long tag) {

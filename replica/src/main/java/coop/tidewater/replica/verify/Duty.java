@@ -22,6 +22,10 @@ final class Duty {
         this.reach = seats;
     }
 
+    void inheritFrom(Duty earlier) {
+        reach = vouchersWanted + earlier.reach - earlier.vouchersWanted;
+    }
+
     boolean covers(int steps) {
         return steps < reach;
     }

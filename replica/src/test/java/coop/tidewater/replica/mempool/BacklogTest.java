@@ -105,18 +105,11 @@ class BacklogTest {
     }
 
     @Test
-    void whatAnEpochLeftUnorderedGoesFirstButNotAllAtOnce() {
+    void whatIsPutBackGoesFirst() {
         IntStream.range(0, 2_000).forEach(account -> offer(action(account, 0, PAYMENT_BYTES, false)));
         Stream.generate(this::next).limit(1_999).toList().reversed().forEach(backlog::putBack);
-        backlog.release.easeOut(nowMillis);
-        backlog.review(nowMillis, lagging(0));
 
-        var sent = new ArrayList<Long>();
-        while (backlog.release.isOpen(nowMillis)) {
-            sent.add(next().action.account());
-        }
-
-        assertThat(sent).startsWith(0L, 1L).hasSizeBetween(100, 1_100);
+        assertThat(accountsOfNext(2)).containsExactly(0L, 1L);
     }
 
     @Test
