@@ -1,5 +1,8 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import static coop.tidewater.replica.Tuning.ANYONE_EVERY_TRIES;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
 import static coop.tidewater.replica.Tuning.PULLS_PER_PEER;
@@ -35,6 +38,9 @@ final class PullBudget implements Fetcher.Budget {
 
     /** The peer that has earned by each slot. */
     private final SlotTable<Integer> helpers;
+
+    /** By creator, when a push of its last came after a pull had brought the event. The oldest is first. */
+    private final SequencedMap<Integer, Long> overtakenMillis = new LinkedHashMap<>();
 
     private double eventBytes = 1;
 
@@ -83,10 +89,17 @@ final class PullBudget implements Fetcher.Budget {
         helpers.set(event.packedSlot(), peer);
     }
 
-    /** Its creator's push has come too, so the pull only doubled the traffic. */
+    /**
+     * Its creator's push has come too, so the pull only doubled the traffic. But liars can be late on purpose. So the helper loses what it
+     * earned only while most creators are, which shows that the queue is this node's own.
+     */
     void pushedAfterAll(EventRef event) {
         if (helpers.get(event.packedSlot()) instanceof Integer helper) {
-            earn(helper, -PULLS_EARNED);
+            overtakenMillis.putLast(event.creator(), clock.nowMillis());
+            while (clock.nowMillis() - overtakenMillis.firstEntry().getValue() > STUCK_MILLIS) {
+                overtakenMillis.pollFirstEntry();
+            }
+            earn(helper, 2 * overtakenMillis.size() >= rosterSize ? -PULLS_EARNED : 0);
         }
     }
 

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.dag;
 
+import java.util.List;
+import static coop.tidewater.replica.Tuning.PULLS_PER_PEER;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
@@ -72,6 +74,29 @@ class PullBudgetTest {
         pass(STUCK_MILLIS, peer -> peer == SEATS - 1);
 
         assertThat(node.admitted).hasSameSizeAs(network.admitted);
+    }
+
+    @Test
+    void liarsThatPushLateTakeNothingFromThePeerThatHelped() {
+        assertThat(pullsLeftAfterLatePushesBy(node.roster.tolerated())).isEqualTo(pullsLeftAfterLatePushesBy(0));
+    }
+
+    @Test
+    void butWhenMostPushesAreLateNoPullHasHelped() {
+        assertThat(pullsLeftAfterLatePushesBy(node.roster.supermajority()))
+                .isEqualTo(pullsLeftAfterLatePushesBy(0) - PULLS_PER_PEER);
+    }
+
+    private int pullsLeftAfterLatePushesBy(int creators) {
+        var budget = new PullBudget(SEATS, node.host.link, node.host);
+        List<Event> round = network.graph.eventsOf(0);
+        round.forEach(event -> budget.helped(1, event.ref()));
+        round.stream().limit(creators).forEach(event -> budget.pushedAfterAll(event.ref()));
+        int pulls = 0;
+        for (; budget.mayAsk(1); pulls++) {
+            budget.asked(1);
+        }
+        return pulls;
     }
 
     private void pushFromSeat(int first) {
