@@ -94,7 +94,7 @@ public final class EventServer {
     private void serve(int peer, Message.Pull pull, boolean isReferred) {
         var referrals = new ArrayList<Message.Referral>();
         for (EventRequest request : pull.wants()) {
-            if (pull.epoch() != roster.epoch()
+            if (pull.epoch() != roster.epoch() || tips.isOnlooker(peer)
                     || Slot.creatorOf(request.packedSlot()) >= roster.size()
                     || !serve(peer, request, isReferred, referrals)) {
                 break;
@@ -160,8 +160,7 @@ public final class EventServer {
 
     /** An event of a round that is long certified seldom holds up anybody but the one who asks. */
     private boolean canWait(int peer, EventRef event) {
-        return (event.round() < certifier.certifiedRound() - 1 && tips.roundAgeMillis() <= LATE_MILLIS)
-                || tips.isOnlooker(peer);
+        return event.round() < certifier.certifiedRound() - 1 && tips.roundAgeMillis() <= LATE_MILLIS;
     }
 
     private boolean isLaneFull() {

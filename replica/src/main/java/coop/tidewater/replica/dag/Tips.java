@@ -132,7 +132,7 @@ public final class Tips {
         return forkers.get(creator);
     }
 
-    /** A forker can no more help a round than a node without a seat. Both get only what the link has to spare. */
+    /** A forker can no more help a round than a node without a seat. Both are sent no events, and follow the blocks. */
     boolean isOnlooker(int peer) {
         int creator = roster.creatorOf(peer);
         return creator < 0 || isForker(creator);
