@@ -89,7 +89,13 @@ public final class ParentChoice {
             }
         }
         var parents = new Parents(round);
-        availability.affordable(wanted).forEach(parents::offer);
+        wanted.sort(Comparator.comparingLong(tip -> tips.suspicionMillis(tip.creator())));
+        for (EventRef tip : availability.affordable(wanted)) {
+            // One honest suspect that is needed must not let in every hoarder with no greater debt.
+            if (tips.suspicionMillis(tip.creator()) == 0 || (parents.isSource(tip) && !parents.suffice())) {
+                parents.offer(tip);
+            }
+        }
         if (ownNewest != null && graph.holds(ownNewest)) {
             parents.offer(ownNewest);
         }

@@ -196,6 +196,11 @@ public final class Tips {
         return roundAgeMillis() > STUCK_MILLIS ? !isForker(creator) : mayChoose(creator);
     }
 
+    /** Ranks the suspects, for when some of them are needed. Zero for any other. */
+    public long suspicionMillis(int creator) {
+        return isSuspect(creator) ? debtMillis(creator) : 0;
+    }
+
     private boolean isSuspect(int creator) {
         return heldBack.get(creator) || reputation.isSuspect(seatOf(creator), Role.PARENT);
     }
@@ -221,7 +226,7 @@ public final class Tips {
             rankedMillis = clock.nowMillis();
             pardonedThroughMillis = IntStream.range(0, newest.length)
                     .filter(creator -> !isLeftOut(creator) && isFresh(creator))
-                    .mapToLong(creator -> isSuspect(creator) ? debtMillis(creator) : 0)
+                    .mapToLong(this::suspicionMillis)
                     .sorted()
                     .skip(roster.supermajority() - 1)
                     .findFirst()
