@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.check.Promise;
@@ -91,6 +92,27 @@ class LiarsTest {
 
         assertThat(result.counts().of(Mark.FORKERS_FOUND)).isPositive();
         assertThat(result.maxEventsHeld()).isLessThan(2 * healthy);
+    }
+
+    /** Nothing is pushed to them, so each would pull every event. */
+    @Test
+    void provedForkersAreLeftToFollowTheBlocks() {
+        var heard = new HashSet<Class<?>>();
+        var listener = new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                heard.add(message.getClass());
+                replica.pass(peer, message);
+            }
+        };
+
+        kept(new Script(4)
+                .withoutSuspension()
+                .during(3, 8, SimFault.Lie.of(new Fault.Fork(2), List.of(3)))
+                .during(6, 8, new Wiretap(3, _ -> listener))
+                .run(8));
+
+        assertThat(heard).contains(Message.Slice.class).doesNotContain(CompactEvent.class);
     }
 
     /** Node 5 is never shown the fork, and ignores every warning. */

@@ -80,7 +80,7 @@ public final class ParentChoice {
     }
 
     /** Of each creator, the newest event below that round, if it is news and peers are sure to take it. Empty if the sources are too few. */
-    Optional<List<EventRef>> forRound(long round, @Nullable EventRef ownNewest) {
+    public Optional<List<EventRef>> forRound(long round, @Nullable EventRef ownNewest) {
         var wanted = new ArrayList<EventRef>();
         for (int creator = 0; creator < roster.size(); creator++) {
             EventRef news = creator == self ? null : newsBelow(round, creator);

@@ -79,7 +79,7 @@ public final class EventServer {
 
     /** Sends an event that the peer has not named, unless others can spare this node that. */
     boolean passOn(int peer, Event event) {
-        return toAskInstead(peer, event.ref(), false).isEmpty() && send(peer, event, Kind.AFTER);
+        return toAskInstead(event.ref(), false).isEmpty() && send(peer, event, Kind.AFTER);
     }
 
     public void serve(int peer, Message.Pull pull) {
@@ -92,10 +92,12 @@ public final class EventServer {
     }
 
     private void serve(int peer, Message.Pull pull, boolean isReferred) {
+        if (pull.epoch() != roster.epoch() || tips.isOnlooker(peer)) {
+            return;
+        }
         var referrals = new ArrayList<Message.Referral>();
         for (EventRequest request : pull.wants()) {
-            if (pull.epoch() != roster.epoch() || tips.isOnlooker(peer)
-                    || Slot.creatorOf(request.packedSlot()) >= roster.size()
+            if (Slot.creatorOf(request.packedSlot()) >= roster.size()
                     || !serve(peer, request, isReferred, referrals)) {
                 break;
             }
@@ -115,7 +117,7 @@ public final class EventServer {
         } else if (request.kind() == Kind.BEFORE) {
             serveChainBefore(peer, graph.find(request.ref()));
         } else if (event != null && request.isMetBy(event.ref())) {
-            List<Integer> others = isReferred ? List.of() : toAskInstead(peer, event.ref(), request.isExact());
+            List<Integer> others = isReferred ? List.of() : toAskInstead(event.ref(), request.isExact());
             return others.isEmpty()
                     ? send(peer, event, request.kind())
                     : referrals.add(new Message.Referral(event.ref(), request.isExact(), others));
@@ -153,13 +155,13 @@ public final class EventServer {
     }
 
     /** None if this node should send the event itself. */
-    private List<Integer> toAskInstead(int peer, EventRef event, boolean isWhole) {
-        boolean isBusy = recipients.isLinkFull() || (canWait(peer, event) && isLaneFull());
+    private List<Integer> toAskInstead(EventRef event, boolean isWhole) {
+        boolean isBusy = recipients.isLinkFull() || (canWait(event) && isLaneFull());
         return isBusy ? recipients.of(event, isWhole) : List.of();
     }
 
     /** An event of a round that is long certified seldom holds up anybody but the one who asks. */
-    private boolean canWait(int peer, EventRef event) {
+    private boolean canWait(EventRef event) {
         return event.round() < certifier.certifiedRound() - 1 && tips.roundAgeMillis() <= LATE_MILLIS;
     }
 
@@ -168,7 +170,7 @@ public final class EventServer {
     }
 
     private boolean send(int peer, EventRef event, Message message, Kind asked) {
-        boolean canWait = canWait(peer, event);
+        boolean canWait = canWait(event);
         if ((canWait && isLaneFull())
                 || !peers.isConnected(peer)
                 || !quota.take(peer, message.sizeBytes(), asked == Kind.AFTER)) {

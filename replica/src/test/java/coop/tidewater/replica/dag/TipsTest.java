@@ -1,5 +1,8 @@
 package coop.tidewater.replica.dag;
 
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.create.ParentChoice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Rules;
@@ -33,6 +36,16 @@ class TipsTest {
         IntStream.range(1, 7).forEach(creator -> reachRoundNine(larger, creator));
 
         assertThat(larger.tips.mayChoose(6)).isFalse();
+    }
+
+    @Test
+    void norOnMoreOfEqualDebt() {
+        var larger = new TestGraph(7);
+        IntStream.range(1, 7).forEach(creator -> larger.add(larger.make(creator, 0)));
+        IntStream.of(1, 2, 3).forEach(creator -> larger.host.reputation.report(creator, Offence.SKIPPED_PUSH));
+        var choice = new ParentChoice(larger.roster, 0, Pace.standard(7), larger.graph, larger.tips, larger.availability);
+
+        assertThat(choice.forRound(1, null).orElseThrow()).map(EventRef::creator).containsExactly(1, 2, 4, 5, 6);
     }
 
     private void othersReachRoundNineInDebt() {

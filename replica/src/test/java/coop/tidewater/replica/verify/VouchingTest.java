@@ -1,5 +1,6 @@
 package coop.tidewater.replica.verify;
 
+import coop.tidewater.replica.wire.Vouch;
 import static coop.tidewater.replica.Tuning.UNCHECKED_ITEMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +64,17 @@ class VouchingTest {
         vouching.applied(List.of(eventOf(2 * UNCHECKED_ITEMS)), List.of(0));
         vouching.sweep();
         assertThat(tips.mayChoose(CREATOR)).isFalse();
+    }
+
+    @Test
+    void anEventIsVouchedForOnlyOnceItIsBuiltOn() {
+        Event checked = admit(1);
+        vouching.foundGood(checked.ref());
+
+        assertThat(vouching.takeVouch(eventOf(0), _ -> false)).isNull();
+        assertThat(Optional.ofNullable(vouching.takeVouch(eventOf(0), _ -> true)).map(Vouch::known))
+                .contains(List.of(checked.ref()));
+        assertThat(vouching.takeVouch(eventOf(0), _ -> true)).isNull();
     }
 
     private Event admit(int items) {
