@@ -62,7 +62,7 @@ import java.util.stream.Stream;
  *
  * A run ends without closing the ledger, so the next starts as after a crash. The mix and the skews are those of the payout in
  * workloads/peak.json; {@code -Dsteady=true} takes its everyday mix. With {@code -Duniform=true} members are drawn uniformly, which is the worst case for the tree.
- * With {@code -Dliars=99} so many more nodes each add 40 joins of any space to every block, and {@code -Dprefetch=false} fetches no pages ahead.
+ * With {@code -Dliars=99} so many more nodes each add about what their links carry to every block, by {@code -Daim=joins|junk|batches}, and {@code -Dprefetch=false} fetches no pages ahead.
  * With {@code -Doverlap=0} a replay finishes each block before it decodes the next.
  */
 final class LedgerBenchmark {
@@ -77,7 +77,7 @@ final class LedgerBenchmark {
     private static final boolean ARE_GUARDED = Boolean.getBoolean("guarded");
 
     private static final int LIARS = Integer.getInteger("liars", 0);
-    private static final int JOINS_PER_LIAR = 40;
+    private static final String AIM = System.getProperty("aim", "joins");
     private static final boolean PREFETCHES = !"false".equals(System.getProperty("prefetch"));
     private static final int OVERLAP = Integer.getInteger("overlap", 1);
     private static final int SPACES = 30_000;
@@ -384,11 +384,39 @@ final class LedgerBenchmark {
     }
 
     private CheckedEvent flood(int liar) {
-        List<Action> joins = Stream.generate(
-                        () -> unsigned(random.nextInt(nextNumbers.length), new Operation.Join(random.nextInt(SPACES))))
-                .limit(JOINS_PER_LIAR)
-                .toList();
-        return new CheckedEvent(Hash.ZERO, 0, liar, joins, List.of(), List.of());
+        Stream<Action> actions = switch (AIM) {
+            case "joins" ->
+                Stream.generate(() -> unsigned(anybody(), new Operation.Join(random.nextInt(SPACES))))
+                        .limit(40);
+            case "junk" -> Stream.generate(() -> junk(anyPayment())).limit(60);
+            case "batches" -> Stream.generate(() -> junk(anyBatch())).limit(4);
+            default -> throw new IllegalArgumentException("no such aim: " + AIM);
+        };
+        return new CheckedEvent(Hash.ZERO, 0, liar, actions.toList(), List.of(), List.of());
+    }
+
+    private int anybody() {
+        return random.nextInt(nextNumbers.length);
+    }
+
+    private Operation.Transfer anyPayment() {
+        return new Operation.Transfer(anybody(), 1, "x");
+    }
+
+    private Operation anyBatch() {
+        return new PaymentRun("x", Stream.generate(this::anyPayment).limit(256).toList()).batch(0);
+    }
+
+    /** Its key is not its account's, so it takes no position. */
+    private Action junk(Operation operation) {
+        return Action.create(
+                ledger.genesis().hash(),
+                anybody(),
+                keyOf(Integer.MAX_VALUE),
+                0,
+                Action.NO_EXPIRY,
+                operation,
+                _ -> SIGNATURE);
     }
 
     private Action action() {

@@ -21,7 +21,8 @@ class EpochChangeTimerTest implements Clock {
         for (; height < 2 * ROUNDS; height++) {
             Hash any = Hash.ZERO;
             Optional<Hash> next = Optional.of(any).filter(_ -> height == ROUNDS - 1);
-            timer.certified(new BlockHeader(height, height / ROUNDS, height % ROUNDS, 7 * height, 0, 0, any, any, any, any, any, next))
+            timer.certified(new BlockHeader(
+                            height, height / ROUNDS, height % ROUNDS, 7 * height, 0, 0, any, any, any, any, any, next))
                     .ifPresent(lines::add);
         }
 

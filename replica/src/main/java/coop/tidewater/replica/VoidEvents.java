@@ -36,7 +36,9 @@ final class VoidEvents {
         var events = new ArrayList<Event>();
         uncertified.stream().filter(round -> round.round() > lastRound).forEach(round -> events.addAll(round.events()));
         for (long round = Math.max(graph.floor(), lastRound - FRESH_ROUNDS); round <= graph.highestRound(); round++) {
-            graph.eventsOf(round).stream().filter(event -> !graph.isOrdered(event.ref())).forEach(events::add);
+            graph.eventsOf(round).stream()
+                    .filter(event -> !graph.isOrdered(event.ref()))
+                    .forEach(events::add);
         }
         if (newestOwn != null && newestOwn.round() >= lastRound - FRESH_ROUNDS && !graph.holds(newestOwn.ref())) {
             events.add(newestOwn);

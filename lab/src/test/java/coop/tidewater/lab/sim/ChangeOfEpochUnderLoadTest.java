@@ -11,7 +11,9 @@ class ChangeOfEpochUnderLoadTest {
     @Test
     void nobodyWaitsMoreThanTwiceAsLong() {
         Result usual = script().run(5);
-        Result changing = script().moving(2, Membership.Kind.REMOVE, NODES - 1).moving(7, Membership.Kind.ADMIT, NODES - 1).run(5);
+        Result changing = script().moving(2, Membership.Kind.REMOVE, NODES - 1)
+                .moving(7, Membership.Kind.ADMIT, NODES - 1)
+                .run(5);
 
         assertThat(changing.violations()).isEmpty();
         assertThat(changing.counts().of(Mark.EPOCHS_ENTERED)).isGreaterThanOrEqualTo(NODES - 1);

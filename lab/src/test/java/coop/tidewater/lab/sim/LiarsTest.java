@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.check.Promise;
@@ -19,6 +18,7 @@ import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;

@@ -97,8 +97,7 @@ public final class EventServer {
         }
         var referrals = new ArrayList<Message.Referral>();
         for (EventRequest request : pull.wants()) {
-            if (Slot.creatorOf(request.packedSlot()) >= roster.size()
-                    || !serve(peer, request, isReferred, referrals)) {
+            if (Slot.creatorOf(request.packedSlot()) >= roster.size() || !serve(peer, request, isReferred, referrals)) {
                 break;
             }
         }

@@ -1,11 +1,9 @@
 package coop.tidewater.replica.dag;
 
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import static coop.tidewater.replica.Tuning.ANYONE_EVERY_TRIES;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
 import static coop.tidewater.replica.Tuning.PULLS_PER_PEER;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.VAIN_PULL_SHARE;
 
 import coop.tidewater.protocol.event.EventRef;
@@ -14,7 +12,9 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.LinkEstimate;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * Bounds the bytes that are asked for in vain. A pull that is slow to be answered is repeated, and if that is because this node's link is

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.mempool;
 
-import coop.tidewater.protocol.roster.Roster;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.FELT_UPLOAD_SHARE;
 import static coop.tidewater.replica.Tuning.FORWARDEE_CANDIDATES;
@@ -10,6 +9,7 @@ import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 
 import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
@@ -221,7 +221,8 @@ public final class Forwarder {
         round = 0;
         for (Forwardee from : forwardees) {
             from.unseen.removeIf(batch -> !from.peer.holdsItsSeatIn(next) && recall(from, batch));
-            from.unseen.replaceAll(batch -> new Batch(batch.number, batch.actions, batch.bytes, clock.nowMillis(), FRESH_ROUNDS));
+            from.unseen.replaceAll(
+                    batch -> new Batch(batch.number, batch.actions, batch.bytes, clock.nowMillis(), FRESH_ROUNDS));
         }
     }
 

@@ -30,7 +30,9 @@ final class Leftovers {
     /** Moves the oldest until they reach {@code enoughBytes}, but never more than {@code maxBytes}. Returns their size. */
     int unload(Set<Item> payload, long enoughBytes, int maxBytes) {
         int bytes = 0;
-        while (!actions.isEmpty() && bytes < enoughBytes && bytes + actions.getFirst().encodedBytes() <= maxBytes) {
+        while (!actions.isEmpty()
+                && bytes < enoughBytes
+                && bytes + actions.getFirst().encodedBytes() <= maxBytes) {
             bytes += actions.getFirst().encodedBytes();
             payload.add(actions.removeFirst());
         }

@@ -2,7 +2,6 @@ package coop.tidewater.replica.mempool;
 
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.MODEST_BYTES;
-import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
@@ -38,7 +37,6 @@ final class ReleaseRate {
     private boolean isLimited;
     private double costPerSecond;
     private double burstCost;
-    
 
     boolean isLimited() {
         return isLimited;

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import java.util.List;
 import static coop.tidewater.replica.Tuning.PULLS_PER_PEER;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
@@ -15,6 +14,7 @@ import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

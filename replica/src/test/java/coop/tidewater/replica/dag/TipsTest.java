@@ -1,13 +1,13 @@
 package coop.tidewater.replica.dag;
 
-import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.replica.host.Pace;
-import coop.tidewater.replica.create.ParentChoice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.create.ParentChoice;
+import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.peers.Offence;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,9 +43,12 @@ class TipsTest {
         var larger = new TestGraph(7);
         IntStream.range(1, 7).forEach(creator -> larger.add(larger.make(creator, 0)));
         IntStream.of(1, 2, 3).forEach(creator -> larger.host.reputation.report(creator, Offence.SKIPPED_PUSH));
-        var choice = new ParentChoice(larger.roster, 0, Pace.standard(7), larger.graph, larger.tips, larger.availability);
+        var choice =
+                new ParentChoice(larger.roster, 0, Pace.standard(7), larger.graph, larger.tips, larger.availability);
 
-        assertThat(choice.forRound(1, null).orElseThrow()).map(EventRef::creator).containsExactly(1, 2, 4, 5, 6);
+        assertThat(choice.forRound(1, null).orElseThrow())
+                .map(EventRef::creator)
+                .containsExactly(1, 2, 4, 5, 6);
     }
 
     private void othersReachRoundNineInDebt() {

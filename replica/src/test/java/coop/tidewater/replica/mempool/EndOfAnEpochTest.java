@@ -43,7 +43,10 @@ class EndOfAnEpochTest {
         Item fresh = submit();
 
         var carried = new ArrayList<>(nextPayload(0));
-        assertThat(carried).startsWith(voided.get(0), voided.get(1)).endsWith(fresh).hasSizeBetween(20, 220);
+        assertThat(carried)
+                .startsWith(voided.get(0), voided.get(1))
+                .endsWith(fresh)
+                .hasSizeBetween(20, 220);
 
         carried.removeLast();
         while (mempool.hasPayload()) {

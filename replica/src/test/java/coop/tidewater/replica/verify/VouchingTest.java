@@ -1,6 +1,5 @@
 package coop.tidewater.replica.verify;
 
-import coop.tidewater.replica.wire.Vouch;
 import static coop.tidewater.replica.Tuning.UNCHECKED_ITEMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.dag.Tips;
 import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.wire.Vouch;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +72,8 @@ class VouchingTest {
         vouching.foundGood(checked.ref());
 
         assertThat(vouching.takeVouch(eventOf(0), _ -> false)).isNull();
-        assertThat(Optional.ofNullable(vouching.takeVouch(eventOf(0), _ -> true)).map(Vouch::known))
+        assertThat(Optional.ofNullable(vouching.takeVouch(eventOf(0), _ -> true))
+                        .map(Vouch::known))
                 .contains(List.of(checked.ref()));
         assertThat(vouching.takeVouch(eventOf(0), _ -> true)).isNull();
     }
