@@ -1,4 +1,5 @@
 package coop.tidewater.node.rescue;
+import coop.tidewater.protocol.Version;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
@@ -102,4 +103,27 @@ record RescuePlan(
         return out.list(
                 List.copyOf(offers.entrySet()), (offer, to) -> offer.getValue().encode(to.varint(offer.getKey())));
     }
+
+String describe(Roster roster) {
+        return "The network would restart at block %d, position %d. That saves %d blocks that have no certificate, and ends epoch %d, of the nodes %s.%s"
+                .formatted(
+                        restart().height(),
+                        restart().position(),
+                        headers().size() - 1,
+                        roster.epoch(),
+                        roster.seats().stream().map(Seat::id).toList(),
+                        Version.isRetired(roster.version()) && beginsAFreshEpoch()
+                                ? " It moves the network to version " + Version.oldest() + "."
+                                : "");
+    }
+
+    void requireEnoughOf(Roster roster) {
+        int count = takingPart(roster).size();
+        Rescue.check(
+                count >= roster.supermajority(),
+                "only %d nodes of epoch %d would take part, and %d are needed"
+                        .formatted(count, roster.epoch(), roster.supermajority()));
+    }
+
+    
 }

@@ -30,10 +30,21 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Codes an open edition and stores this seat's shards of it. Its futures give the claim to make, or nothing if this seat has no place. */
-record EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
+final class EditionMaker {
     private static final int BYTES_FETCHED_AT_ONCE = 4 << 20;
 
-    /** From the whole copy. */
+    private final Stripes stripes;
+private final Mender mender;
+private final HistoryEffects effects;
+private CompletableFuture<Optional<Hold.Claim>> borrowed = CompletableFuture.completedFuture(Optional.empty());
+
+EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
+this.stripes = stripes;
+this.mender = mender;
+this.effects = effects;
+}
+
+/** From the whole copy. */
     CompletableFuture<Optional<Hold.Claim>> first(
             long number, Period.Span span, Period.Edition edition, boolean mayImport) {
         SealingView state = stripes.state();
@@ -52,13 +63,19 @@ record EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
         return code(whole, targetOf(number, placementOf(edition), rest), span, edition, isImport);
     }
 
-    /** From any seat's whole copy. */
+    /** One period at a time, since all of it is in memory. */
+boolean mayBorrow() {
+return borrowed.isDone();
+}
+
+/** From any seat's whole copy. */
     CompletableFuture<Optional<Hold.Claim>> borrowing(long number, Period.Span span, Period.Edition edition) {
         WholeCopy own =
                 stripes.state().wholeCopy(ArchiveSource.NONE, stripes.shelf().store(), effects::rest);
-        return BorrowedCopy.fetch(stripes, own, number, span, blankedIn(number, edition))
+        borrowed = BorrowedCopy.fetch(stripes, own, number, span, blankedIn(number, edition))
                 .thenCompose(whole ->
                         code(whole, targetOf(number, placementOf(edition), effects::rest), span, edition, false));
+return borrowed;
     }
 
     private CompletableFuture<Optional<Hold.Claim>> code(

@@ -1,0 +1,246 @@
+package coop.tidewater.replica.history;
+import java.util.function.BooleanSupplier;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+import coop.tidewater.ledger.history.Contents;
+import coop.tidewater.ledger.history.LostTextsException;
+import coop.tidewater.ledger.history.SealingView;
+import coop.tidewater.ledger.history.Seats;
+import coop.tidewater.ledger.history.ShardPlacement;
+import coop.tidewater.ledger.history.ShardShelf;
+import coop.tidewater.ledger.history.ShardsLackingException;
+import coop.tidewater.ledger.history.Stripes;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.Hold;
+import coop.tidewater.protocol.history.Period;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.host.Clock;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** This seat's work on one edition or seal of a period: where it takes its shards from, when it tries again, and what it says. */
+final class PeriodTask {
+private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
+    private static final int FAILURES_UNTIL_TOLD = 6;
+
+    /** Readers that are a moment behind still find the edition before. */
+    private static final int GRACE_MILLIS = 2_000;
+
+    
+    /** @param hasWaitedForTexts long enough to count those that it lacks as lost */
+    record Tools(Stripes stripes, Mender mender, EditionMaker maker, ShelfSurvey survey, HistoryEffects effects, Clock clock, BooleanSupplier hasWaitedForTexts) {}
+
+    private final long number;
+
+    /** Of the edition or the seal that it is for, or 0 if the period has neither. */
+    private final long height;
+
+    private final Tools tools;
+    private final int self;
+    private final SealingView state;
+    private final Clock clock;
+    private final long madeMillis;
+
+    private boolean isBusy;
+    private boolean isDone;
+    private boolean hasLackedShards;
+    private Optional<Hold.Claim> claim = Optional.empty();
+    private int failures;
+
+    /** Those before which the ledger had moved on. The others may only show that this seat is cut off. */
+    private int failuresInTouch;
+
+    private long failedHeight;
+    private long retryMillis;
+    private long sayMillis;
+
+    private PeriodTask(long number, long height, Tools tools) {
+        this.number = number;
+        this.height = height;
+        this.tools = tools;
+        this.self = tools.stripes.self();
+        this.state = tools.stripes.state();
+        this.clock = tools.clock;
+        this.madeMillis = clock.nowMillis();
+    }
+
+    /** It only keeps the period's turn. */
+    static PeriodTask unbegun(long number, Tools tools) {
+        return new PeriodTask(number, -1, tools);
+    }
+
+    static PeriodTask of(long number, Period period, Tools tools) {
+        return new PeriodTask(number, heightOf(period), tools);
+    }
+
+    private static long heightOf(Period period) {
+        return period.open().map(Period.Edition::height).or(() -> period.seal().map(Period.Seal::height)).orElse(0L);
+    }
+
+    boolean isFor(Period period) {
+        return height == heightOf(period);
+    }
+
+    boolean isBusy() {
+        return isBusy;
+    }
+
+    boolean isDue() {
+        return !isDone && clock.nowMillis() >= retryMillis;
+    }
+
+    /** Seats that coded from different sources must come together, or none of their claims may reach a supermajority. */
+    void followTheLead(Period period) {
+        Hold.Claim lead = period.open().filter(_ -> isDone).flatMap(this::leadingClaim).orElse(null);
+        if (lead == null || claim.filter(own -> !own.equals(lead)).isEmpty()) {
+            return;
+        }
+        if (lead.holds()) {
+            isDone = false;
+            failures |= 1;
+        } else {
+            claim = Optional.of(lead);
+        }
+    }
+
+    /** Of those that more seats name than can be lying. One of them has coded that edition, or holds it. */
+    private Optional<Hold.Claim> leadingClaim(Period.Edition edition) {
+        Roster roster = state.lineage().newest().roster();
+        return edition.tallies().stream()
+                .filter(tally -> !tally.claim().digest().equals(Hash.ZERO)
+                        && Period.seated(tally.seats(), roster) > roster.tolerated())
+                .max(Comparator.comparing((Period.Tally tally) -> !tally.claim().holds())
+                        .thenComparingLong(tally -> tally.seats().size()))
+                .map(Period.Tally::claim);
+    }
+
+    /** Repeats its claim until the ledger has that. Says whether the period is sealed, and nothing is left to do or say. */
+    boolean sayUntilSettled(Period period) {
+        boolean isHeard = claim.isEmpty() || isHeard(period, claim.get());
+        if (!isHeard && clock.nowMillis() >= sayMillis) {
+            sayMillis = clock.nowMillis() + STALL_MILLIS;
+            tools.effects.say(new Hold(self, number, height, claim.get()));
+        }
+        return isDone && isHeard && period.open().isEmpty() && clock.nowMillis() - madeMillis >= GRACE_MILLIS;
+    }
+
+    private boolean isHeard(Period period, Hold.Claim own) {
+        return period.open()
+                .map(edition -> !edition.takes(self, own))
+                .or(() -> period.seal()
+                        .map(seal -> seal.claim().equals(own)
+                                ? seal.holders().contains(self)
+                                : period.isDueBy(state.certified().timeMillis())))
+                .orElse(true);
+    }
+
+    /** @param giveUp is run if the period turns out to be lost */
+    void begin(Period period, Runnable giveUp) {
+        isBusy = true;
+        CompletableFuture.completedFuture(period)
+                .thenCompose(_ -> period.open()
+                        .map(edition -> make(period, edition))
+                        .orElseGet(() -> hold(period.seal().orElseThrow().digest())))
+                .whenComplete((made, failure) -> {
+                    isBusy = false;
+                    sayMillis = 0;
+                    if (failure == null) {
+                        isDone = true;
+                        claim = made;
+                        tools.survey.holds(number);
+                    } else {
+                        retryMillis = clock.nowMillis() + Math.min(MAX_BACKOFF_MILLIS, (long) Reconciler.TICK_MILLIS << Math.min(failures++, Byte.SIZE));
+                        failed(period, Objects.requireNonNullElse(failure.getCause(), failure), giveUp);
+                    }
+                });
+    }
+
+    private CompletableFuture<Optional<Hold.Claim>> hold(Hash digest) {
+        return tools.mender.mend(number, digest, height)
+                .thenApply(head -> Optional.of(head.contents())
+                        .filter(contents -> tools.stripes.placeIn(contents.placement()) != ShardPlacement.VACANT)
+                        .map(Contents::claim));
+    }
+
+    /** After a failure it tries its sources in turn: the leading claim, an edition that it has, the sealed one, and the whole copy. */
+    private CompletableFuture<Optional<Hold.Claim>> make(Period period, Period.Edition edition) {
+        EditionMaker maker = tools.maker;
+        boolean isDoubted = period.isDoubtedIn(state.lineage().newest().roster());
+        if (failures % 2 == 0 && failures % 8 != 4 && isDoubted && maker.mayBorrow()) {
+            return maker.borrowing(number, period.span(), edition);
+        }
+        if (failures % 4 == 0 && (isDoubted || hasLackedShards)) {
+            return maker.first(number, period.span(), edition, isDoubted);
+        }
+        Optional<Hold.Claim> vouchedFor = leadingClaim(edition).filter(_ -> failures % 2 == 1);
+        if (vouchedFor.filter(Hold.Claim::holds).isPresent()) {
+            return hold(vouchedFor.get().digest());
+        }
+        return vouchedFor
+                .map(Hold.Claim::digest)
+                .or(() -> forgottenEdition(period).filter(_ -> failures % 4 != 2).map(Hold.Claim::digest))
+                .or(() -> period.seal().map(Period.Seal::digest))
+                .map(source -> tools.mender.mend(number, source, height).thenCompose(head -> maker.again(head, edition)))
+                .orElseGet(() -> maker.first(number, period.span(), edition, true));
+    }
+
+    /** The newest edition that it has in place of the sealed one, if a rescue may have given up that edition's seal. */
+    private Optional<Hold.Claim> forgottenEdition(Period period) {
+        return period.seal()
+                .filter(seal -> seal.isOlderThanARescueOf(state.lineage().newest()))
+                .flatMap(seal -> {
+                    Map<Hash, ShardShelf.Head> heads = tools.stripes.shelf().headsOf(number);
+                    return heads.values().stream()
+                            .filter(head -> !heads.containsKey(seal.digest())
+                                    && head.contents().span().equals(period.span()))
+                            .max(Comparator.comparingLong((ShardShelf.Head head) ->
+                                            head.stamp().branch())
+                                    .thenComparingLong(head -> head.stamp().height()))
+                            .map(head -> head.contents().claim());
+                });
+    }
+
+    private void failed(Period period, Throwable cause, Runnable giveUp) {
+        HistoryEffects effects = tools.effects;
+        if (cause instanceof LostTextsException lost && failures >= FAILURES_UNTIL_TOLD / 2) {
+            claim = Optional.of(lost.claim(tools.hasWaitedForTexts.getAsBoolean()));
+        } else if (period.open().isEmpty()) {
+            tools.survey.lacks(number);
+            claim = forgottenEdition(period);
+            claim.ifPresent(_ -> effects.note(HistoryEffects.Happening.FORGOTTEN_EDITION, number, ""));
+        }
+        if (failures == FAILURES_UNTIL_TOLD) {
+            effects.note(
+                    cause instanceof LostTextsException ? HistoryEffects.Happening.TEXTS_LOST : HistoryEffects.Happening.FAILING,
+                    number,
+                    String.valueOf(cause.getMessage()));
+        }
+        hasLackedShards = cause instanceof ShardsLackingException;
+        failuresInTouch += state.certified().height() > failedHeight ? 1 : 0;
+        failedHeight = state.certified().height();
+        if (failures >= FAILURES_UNTIL_TOLD && period.seal().isPresent() && cause instanceof ShardsLackingException lacking) {
+            if ((lacking.haveAllAnswered() || failuresInTouch >= FAILURES_UNTIL_TOLD) && !period.seal().get().doubters().contains(self)) {
+                effects.say(new Hold(self, number, 0, Hold.Claim.DOUBT));
+            }
+            if (lacking.haveAllAnswered()) {
+                tools.survey.lost(number);
+                if (period.open().isEmpty()) {
+                    giveUp.run();
+                }
+            }
+        }
+    }
+}
