@@ -299,6 +299,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [699](699-planted-bugs-that-survived.md) Planted bugs that survived the new order
 - [754](754-a-second-reading-and-cheaper-disasters.md) A second reading of the late changes to tests, and cheaper disasters
 - [691](691-version-2-on-three-hundred-real-nodes.md) Version 2 on three hundred real nodes
+- [841](841-three-failed-disasters-and-their-cost.md) Three failed disasters, and what a disaster costs
 
 ## Other checks
 

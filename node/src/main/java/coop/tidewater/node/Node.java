@@ -147,7 +147,7 @@ public final class Node implements AutoCloseable {
                 ledger,
                 ArchivePasses.ofSeat(ledger.genesis().hash(), keys.nodeKey()),
                 data.shards(),
-                new SignatureChecks(network, platform.signerFrom(new KeySigner(keys))),
+                new SignatureChecks(network, new KeySigner(keys)),
                 loop,
                 platform,
                 threads);
@@ -224,7 +224,7 @@ public final class Node implements AutoCloseable {
         // The handshakes go on while the replica reads its events. What the peers send waits for it.
         connections.dial();
         stopwatch.lap("libraries");
-        var replica = new Replica(start, settings, platform.signerFrom(notary), loop.replicaClock(), tapped);
+        var replica = new Replica(start, settings, notary, loop.replicaClock(), tapped);
         stopwatch.lap("graph");
         running = new Running(replica, effects, spotChecker);
         history.start(running.replica());

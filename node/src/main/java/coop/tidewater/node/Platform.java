@@ -6,7 +6,6 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.replica.host.Clock;
-import coop.tidewater.replica.host.Signer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -53,11 +52,6 @@ public interface Platform {
     /** Batches are gathered and timed by the machine's own clock. */
     default Ed25519Verifier newVerifier() {
         return Ed25519Verifier.ONE_BY_ONE;
-    }
-
-    /** Nodes that share a process may share what they know of signatures. */
-    default Signer signerFrom(Signer withTheKeys) {
-        return withTheKeys;
     }
 
     int logSegmentBytes();

@@ -29,14 +29,27 @@ final class WaitForTheMove {
     private static final int QUESTIONS_PER_WARNING = 120;
 
     /** A node that is only late has its proof by then. */
-    private static final int QUESTIONS_BEFORE_WARNING = 4;
+    private static final int QUESTIONS_BEFORE_WARNING = 5;
 
     private static final String ADVICE =
             "this data folder is of version 1, which this release does not run, and no peer has shown that the"
                     + " network has moved to version 2. The node waits for that, and has changed nothing. If the network still runs version 1,"
                     + " start the old release again. If it has stopped, carry it over by a rescue. CHANGELOG.md has the steps";
 
-    private WaitForTheMove() {}
+    private final NodeConfig config;
+    private final Genesis genesis;
+    private final DataFolder data;
+
+    // What it knows of its peers.
+    private Lineage known;
+    private Optional<Governance> governance = Optional.empty();
+
+    private WaitForTheMove(NodeConfig config, Genesis genesis, DataFolder data) {
+        this.config = config;
+        this.genesis = genesis;
+        this.data = data;
+        this.known = Lineage.of(genesis);
+    }
 
     /** @param isRestored is noted at once, since the node may be killed while it waits */
     static void ifNeeded(NodeConfig config, boolean isRestored) {
@@ -50,80 +63,83 @@ final class WaitForTheMove {
                 if (isRestored) {
                     data.declare(DataFolder.Origin.RESTORED);
                 }
-                if (Version.isRetired(data.version())) {
-                    awaitProof(config, genesis, data);
-                    data.raiseVersion(Version.oldest());
-                }
-                carryOverWithTheEnding(config, genesis, data);
+                new WaitForTheMove(config, genesis, data).carryOver();
             }
         } catch (IOException e) {
             throw SetupException.cannot("use the data folder " + config.dataFolder(), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new SetupException("interrupted while waiting for the move to version 2", e);
         }
     }
 
-    /** Until this returns the ledger is still version 1's, so a node that is killed meanwhile comes here again. */
-    private static void carryOverWithTheEnding(NodeConfig config, Genesis genesis, DataFolder data) throws IOException {
+    /**
+     * A node that is on time loads its ledger once. One that is early deletes that copy before it waits, since the old release would leave its texts
+     * on the disk. Until this returns the ledger is still version 1's, so a node that is killed meanwhile comes here again.
+     */
+    private void carryOver() throws IOException {
+        boolean hasLedger = V1Ledger.isIn(data.ledger()) || DataFolder.hasLedger(config.dataFolder());
+        if (hasLedger && triesCarryingOver()) {
+            data.raiseVersion(Version.oldest());
+        } else if (Version.isRetired(data.version())) {
+            for (int questions = QUESTIONS_BEFORE_WARNING;
+                    !learnsOfTheMove(questions);
+                    questions = QUESTIONS_PER_WARNING) {
+                LOG.log(WARNING, ADVICE);
+            }
+            triesCarryingOver();
+        }
+    }
+
+    /** Says whether the ledger is this release's now. */
+    private boolean triesCarryingOver() throws IOException {
         try {
-            data.carryOver(genesis, ledger -> {
-                if (ledger.canApply() && Version.isRetired(ledger.roster().version())) {
-                    fetchEnding(config, genesis, data, ledger);
-                }
-            });
+            return data.carryOver(genesis, this::takeToTheEnd);
         } catch (StoreException | UnprovedException e) {
             // The node finds the same as it starts, and knows what to do about it.
             LOG.log(WARNING, "its ledger is not carried over yet: " + e.getMessage());
+            return false;
         }
     }
 
-    private static void fetchEnding(NodeConfig config, Genesis genesis, DataFolder data, V1Ledger ledger) {
-        Lineage known = Lineage.of(genesis).then(ledger.epochChanges(0, Integer.MAX_VALUE));
-        try (var probe = new VersionProbe(config, known, ledger.governance())) {
-            probe.start();
-            new MissedEnding(
-                            ledger,
-                            V1Log.read(data.version1Events(), genesis.hash()).events(),
-                            probe)
-                    .fetch();
-        } catch (IOException e) {
-            throw SetupException.cannot("read the event log in " + config.dataFolder(), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new SetupException("interrupted while fetching the last blocks of version 1", e);
+    private boolean takeToTheEnd(V1Ledger ledger) throws IOException {
+        known = Lineage.of(genesis).then(ledger.epochChanges(0, Integer.MAX_VALUE));
+        governance = ledger.governance();
+        if (!learnsOfTheMove(QUESTIONS_BEFORE_WARNING)) {
+            return false;
         }
+        if (ledger.canApply() && Version.isRetired(ledger.roster().version())) {
+            try (var probe = new VersionProbe(config, known, governance)) {
+                probe.start();
+                new MissedEnding(
+                                ledger,
+                                V1Log.read(data.version1Events(), genesis.hash())
+                                        .events(),
+                                probe)
+                        .fetch();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new SetupException("interrupted while fetching the last blocks of version 1", e);
+            }
+        }
+        return true;
     }
 
-    private static void awaitProof(NodeConfig config, Genesis genesis, DataFolder data)
-            throws IOException, InterruptedException {
-        Lineage known = Lineage.of(genesis);
-        Optional<Governance> governance = Optional.empty();
-        try {
-            if (V1Ledger.isIn(data.ledger())) {
-                try (V1Ledger copy = V1Ledger.open(genesis, data.copyLedgerToScratch())) {
-                    known = known.then(copy.epochChanges(0, Integer.MAX_VALUE));
-                    governance = copy.governance();
+    /** From its folder, or from a peer within so many questions. If it does, the old release takes the folder no more. */
+    private boolean learnsOfTheMove(int questions) throws IOException {
+        if (Version.isRetired(data.version())
+                && Version.isRetired(known.newest().roster().version())) {
+            try (var probe = new VersionProbe(config, known, governance)) {
+                probe.start();
+                for (int asked = 1; !probe.provesTheMoveWithin(ASKING_PERIOD); asked++) {
+                    if (asked == questions) {
+                        return false;
+                    }
                 }
-            } else if (DataFolder.hasLedger(config.dataFolder())) {
-                // It is this release's already, so there is no way back to keep open.
-                return;
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new SetupException("interrupted while waiting for the move to version 2", e);
             }
-        } catch (StoreException | UnprovedException e) {
-            LOG.log(WARNING, "its ledger does not say where its peers are: " + e.getMessage());
+            LOG.log(INFO, "its peers have proved that version 1 has ended");
         }
-        data.clearScratch();
-        if (!Version.isRetired(known.newest().roster().version())) {
-            return;
-        }
-        try (var probe = new VersionProbe(config, known, governance)) {
-            probe.start();
-            for (int asked = 0; !probe.provesTheMoveWithin(ASKING_PERIOD); asked++) {
-                if (asked % QUESTIONS_PER_WARNING == QUESTIONS_BEFORE_WARNING) {
-                    LOG.log(WARNING, ADVICE);
-                }
-            }
-        }
-        LOG.log(INFO, "its peers have proved that version 1 has ended");
+        data.raiseVersion(Version.oldest());
+        return true;
     }
 }

@@ -32,8 +32,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A node's data, locked against a second process and tied to one seat of one network. */
 public final class DataFolder implements Closeable {
@@ -118,11 +118,19 @@ public final class DataFolder implements Closeable {
 
     private static DataFolder lock(Path folder) throws IOException {
         if (LOCKED_IN_THIS_PROCESS.add(folder)) {
-            var data = new DataFolder(folder, FileChannel.open(folder.resolve(LOCK), CREATE, WRITE));
-            if (data.lock.tryLock() != null) {
-                return data;
+            FileChannel file = null;
+            boolean isLocked = false;
+            try {
+                file = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+                isLocked = file.tryLock() != null;
+                if (isLocked) {
+                    return new DataFolder(folder, file);
+                }
+            } finally {
+                if (!isLocked) {
+                    unlock(folder, file);
+                }
             }
-            data.close();
         }
         throw new SetupException("the data folder " + folder + " is locked: another node is running on it");
     }
@@ -188,16 +196,24 @@ public final class DataFolder implements Closeable {
      * copy, so the folder is as it was unless they lead to the certified root. Cut short at any moment, it is simply done again.
      */
     public void carryOver(Genesis genesis) throws IOException {
-        carryOver(genesis, _ -> {});
+        carryOver(genesis, _ -> true);
     }
 
-    /** @param goOn may take the copy further under version 1's rules first */
-    public void carryOver(Genesis genesis, Consumer<V1Ledger> goOn) throws IOException {
+    /** Takes the copy further under version 1's rules, before it becomes the folder's ledger. */
+    public interface Continuation {
+        /** False to drop the copy, and leave the folder as it is. */
+        boolean accepts(V1Ledger copy) throws IOException;
+    }
+
+    /** Says whether the ledger is this release's now. */
+    public boolean carryOver(Genesis genesis, Continuation goOn) throws IOException {
         if (V1Ledger.isIn(ledger())) {
             Path copy = copyLedgerToScratch();
             try {
                 try (V1Ledger old = V1Ledger.open(genesis, copy)) {
-                    goOn.accept(old);
+                    if (!goOn.accepts(old)) {
+                        return false;
+                    }
                 }
                 raiseVersion(Version.oldest());
                 renameDurably(copy, folder.resolve(NEXT_LEDGER));
@@ -216,6 +232,7 @@ public final class DataFolder implements Closeable {
             raiseVersion(Version.oldest());
             renameDurably(Files.setLastModifiedTime(events(), FileTime.from(Instant.now())), kept);
         }
+        return true;
     }
 
     /** A ledger gets that name only when it is whole and durable, and from then on it is the node's. */
@@ -416,7 +433,13 @@ public final class DataFolder implements Closeable {
 
     @Override
     public void close() throws IOException {
-        lock.close();
+        unlock(folder, lock);
+    }
+
+    private static void unlock(Path folder, @Nullable FileChannel file) throws IOException {
+        if (file != null) {
+            file.close();
+        }
         LOCKED_IN_THIS_PROCESS.remove(folder);
     }
 }

@@ -1,30 +1,23 @@
 package coop.tidewater.node.rescue;
+
+import static coop.tidewater.node.rescue.Rescue.check;
+
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.rescue.Endorsement.Subject;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
-
-import static coop.tidewater.node.rescue.Rescue.check;
 
 /** The step {@link Rescue#endorse}: all that must hold of a plan before this node gives its word. */
 record RescueEndorser(StoppedNode node, RescueFolder folder, InstantSource clock, Consumer<String> say) {
-void endorse(RescuePlan plan, ToldEpoch reached, Set<Integer> absent) throws IOException {
-Hash agreed = plan.hash(node.network());
-var examination = new Examination(plan, node.genesis(), folder, say);
+    void endorse(RescuePlan plan, ToldEpoch reached, Set<Integer> absent) throws IOException {
+        Hash agreed = plan.hash(node.network());
+        var examination = new Examination(plan, node.genesis(), folder, say);
         Roster roster = examination.roster();
         examination.requireReaches(reached);
         RescueNotes notes = RescueNotes.read(node.data());
@@ -67,7 +60,8 @@ var examination = new Examination(plan, node.genesis(), folder, say);
         Subject subject = Subject.of(plan, node.network());
         noteInOrder(subject);
         new RescueNotes(notes.offer(), notes.offerMillis(), agreed).write(node.data());
-        folder.endorse(Endorsement.of(node.id(), subject, isWorkedOut, node.keys().nodeKey()));
+        folder.endorse(
+                Endorsement.of(node.id(), subject, isWorkedOut, node.keys().nodeKey()));
         say.accept(plan.describe(roster) + " Endorsed.");
     }
 
@@ -104,5 +98,4 @@ var examination = new Examination(plan, node.genesis(), folder, say);
                 "the plan is dated " + Instant.ofEpochMilli(plan.timeMillis())
                         + ", which is still to come. Wait until then, or set both machines' clocks and have it planned again");
     }
-
-    }
+}

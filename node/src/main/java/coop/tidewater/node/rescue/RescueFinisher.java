@@ -1,4 +1,7 @@
 package coop.tidewater.node.rescue;
+
+import static coop.tidewater.node.rescue.Rescue.check;
+
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.rescue.LastBlocks.Uncertified;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -9,28 +12,22 @@ import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
-
-import static coop.tidewater.node.rescue.Rescue.check;
 
 /** The step {@link Rescue#finish}: takes the signed blocks into the ledger, and readies the folder for the next epoch. */
 record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> say) {
-boolean finish(RescuePlan plan) throws IOException {
-Remains remains = Remains.of(node.genesis(), plan.remains());
+    boolean finish(RescuePlan plan) throws IOException {
+        Remains remains = Remains.of(node.genesis(), plan.remains());
         Roster roster = remains.newestRoster();
         Committee closing = remains.lineage().newest();
-        check(folder.shares(plan, plan.restart(), closing).size() >= roster.supermajority(), "only " + folder.tally(plan, closing));
+        check(
+                folder.shares(plan, plan.restart(), closing).size() >= roster.supermajority(),
+                "only " + folder.tally(plan, closing));
         check(remains.isKeptBy(plan.headers()), Examination.DOES_NOT_FOLLOW);
         boolean isFresh = plan.beginsAFreshEpoch();
 
@@ -111,5 +108,4 @@ Remains remains = Remains.of(node.genesis(), plan.remains());
         certified.forEach(ledger::certify);
         return true;
     }
-
-    }
+}

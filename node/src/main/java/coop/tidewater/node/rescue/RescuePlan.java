@@ -1,8 +1,8 @@
 package coop.tidewater.node.rescue;
-import coop.tidewater.protocol.Version;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.EpochId;
@@ -104,7 +104,7 @@ record RescuePlan(
                 List.copyOf(offers.entrySet()), (offer, to) -> offer.getValue().encode(to.varint(offer.getKey())));
     }
 
-String describe(Roster roster) {
+    String describe(Roster roster) {
         return "The network would restart at block %d, position %d. That saves %d blocks that have no certificate, and ends epoch %d, of the nodes %s.%s"
                 .formatted(
                         restart().height(),
@@ -124,6 +124,4 @@ String describe(Roster roster) {
                 "only %d nodes of epoch %d would take part, and %d are needed"
                         .formatted(count, roster.epoch(), roster.supermajority()));
     }
-
-    
 }

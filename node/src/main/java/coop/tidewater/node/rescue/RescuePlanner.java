@@ -1,28 +1,24 @@
 package coop.tidewater.node.rescue;
+
+import static coop.tidewater.node.rescue.Rescue.check;
+
 import coop.tidewater.node.rescue.LastBlocks.Uncertified;
 import coop.tidewater.node.rescue.RescueFolder.SignedOffer;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
-
-import static coop.tidewater.node.rescue.Rescue.check;
 
 /** The step {@link Rescue#plan}: works out the blocks that all offers decide, and the restart after them. */
 record RescuePlanner(StoppedNode node, RescueFolder folder, InstantSource clock, Consumer<String> say) {
-Hash plan(StoppedLedger ledger, Set<Integer> absent) throws IOException {
+    Hash plan(StoppedLedger ledger, Set<Integer> absent) throws IOException {
         Remains remains = Remains.of(node.genesis(), node.ownRemains(ledger));
         SortedMap<Integer, SignedOffer> offers = folder.gatherInto(remains, List.of(), say);
         if (remains.newestRoster().epoch()
@@ -76,5 +72,4 @@ Hash plan(StoppedLedger ledger, Set<Integer> absent) throws IOException {
         digests.keySet().removeAll(absent);
         return digests;
     }
-
-    }
+}

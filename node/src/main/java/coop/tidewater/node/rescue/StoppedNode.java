@@ -1,4 +1,5 @@
 package coop.tidewater.node.rescue;
+
 import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.Platform;
 import coop.tidewater.node.Recovery;
@@ -13,21 +14,20 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** A stopped node's keys, folder and event log, as a rescue uses them. It holds the folder's lock. */
-record StoppedNode(NodeConfig config, Platform platform, Genesis genesis, NodeKeys keys, DataFolder data, LastSigned lastSigned, LoggedEvents logged) implements AutoCloseable {
+record StoppedNode(
+        NodeConfig config,
+        Platform platform,
+        Genesis genesis,
+        NodeKeys keys,
+        DataFolder data,
+        LastSigned lastSigned,
+        LoggedEvents logged)
+        implements AutoCloseable {
     /** Nodes that ran until the network stopped are a few blocks apart. One that is further behind goes by the others' word. */
     private static final int OFFERED_BLOCKS = 64;
 
@@ -37,9 +37,12 @@ record StoppedNode(NodeConfig config, Platform platform, Genesis genesis, NodeKe
         DataFolder.requireOwnedByThisUser(config.dataFolder());
         DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id());
         try {
-            LastSigned lastSigned = LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
+            LastSigned lastSigned =
+                    LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
             var logged = new LoggedEvents(
-                    V1Log.isIn(data.events()) ? List.of() : recover(data, lastSigned, genesis, platform).events(),
+                    V1Log.isIn(data.events())
+                            ? List.of()
+                            : recover(data, lastSigned, genesis, platform).events(),
                     V1Log.read(data.version1Events(), genesis.hash()).events());
             return new StoppedNode(config, platform, genesis, keys, data, lastSigned, logged);
         } catch (IOException | RuntimeException e) {
@@ -60,7 +63,8 @@ record StoppedNode(NodeConfig config, Platform platform, Genesis genesis, NodeKe
         return recover(data, lastSigned, genesis, platform).diskIsOriginal();
     }
 
-private static Recovery recover(DataFolder data, LastSigned lastSigned, Genesis genesis, Platform platform) throws IOException {
+    private static Recovery recover(DataFolder data, LastSigned lastSigned, Genesis genesis, Platform platform)
+            throws IOException {
         Recovery recovery = Recovery.of(data, lastSigned, genesis.hash(), false, platform);
         recovery.disk().close();
         return recovery;
@@ -75,10 +79,10 @@ private static Recovery recover(DataFolder data, LastSigned lastSigned, Genesis 
     }
 
     StoppedLedger openLedger() {
-return StoppedLedger.open(config, genesis, data, data.ledger(), platform);
-}
+        return StoppedLedger.open(config, genesis, data, data.ledger(), platform);
+    }
 
-/** From here on no release that runs a retired version takes the folder. */
+    /** From here on no release that runs a retired version takes the folder. */
     void carryOver() throws IOException {
         data.carryOver(genesis);
         data.raiseVersion(Version.oldest());
@@ -116,7 +120,6 @@ return StoppedLedger.open(config, genesis, data, data.ledger(), platform);
                 : Optional.empty();
     }
 
-    
     @Override
     public void close() throws IOException {
         try (data) {

@@ -33,6 +33,19 @@ class DataFolderTest {
         }
     }
 
+    /** As on a disk without inodes, where a node tries again until it has room. */
+    @Test
+    void aLockThatCouldNotBeTakenCanBeTakenLater(@TempDir Path folder) throws IOException {
+        Path obstacle = Files.createDirectory(folder.resolve("lock"));
+        assertThatThrownBy(() -> DataFolder.open(folder, Hash.ZERO, 0))
+                .hasMessageContaining("cannot use the data folder");
+        Files.delete(obstacle);
+
+        try (DataFolder _ = DataFolder.open(folder, Hash.ZERO, 0)) {
+            assertThat(DataFolder.isInUse(folder)).isTrue();
+        }
+    }
+
     @Test
     void aDamagedFileOfARescuesIsNamedAndNotBelieved(@TempDir Path folder) throws IOException {
         try (DataFolder data = DataFolder.open(folder, Hash.ZERO, 0)) {

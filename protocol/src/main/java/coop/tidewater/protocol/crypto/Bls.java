@@ -47,11 +47,16 @@ public final class Bls {
             // Whether the point is in the group is checked once, on the sum, when that is verified.
             sum.add(point.get());
         }
-        return shares.isEmpty() ? Optional.empty() : Optional.of(BlsSignature.of(sum.compress()));
+        return shares.isEmpty()
+                ? Optional.empty()
+                : Optional.of(SignatureMemo.summed(BlsSignature.of(sum.compress()), shares));
     }
 
     /** Whether all these keys signed the message. Sound only for keys whose possession has been proved. */
     public static boolean verifies(List<BlsPublicKey> keys, Hash message, BlsSignature aggregate) {
+        if (SignatureMemo.knows(aggregate, keys, message.bytes())) {
+            return true;
+        }
         requireSupportedProcessor();
         var sum = new P2();
         for (BlsPublicKey key : keys) {

@@ -36,11 +36,13 @@ public final class BlsSecretKey {
     }
 
     public BlsSignature sign(Hash message) {
-        return sign(message.bytes(), Bls.SIGNATURE_SUITE);
+        return SignatureMemo.made(sign(message.bytes(), Bls.SIGNATURE_SUITE), publicKey, message.bytes());
     }
 
     public BlsShare signShare(Hash message) {
-        return BlsShare.of(pointOn(message.bytes(), Bls.SIGNATURE_SUITE).serialize());
+        BlsShare share =
+                BlsShare.of(pointOn(message.bytes(), Bls.SIGNATURE_SUITE).serialize());
+        return SignatureMemo.made(share, publicKey, message.bytes());
     }
 
     /** Shows that this key's owner knows its secret, so that it was not made up to cancel others' keys in a sum. */

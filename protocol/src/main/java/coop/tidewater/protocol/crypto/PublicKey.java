@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.crypto;
 
 import coop.tidewater.protocol.wire.Decoder;
+import java.util.List;
 
 /** An Ed25519 public key. */
 public final class PublicKey extends FixedBytes {
@@ -24,6 +25,7 @@ public final class PublicKey extends FixedBytes {
 
     /** The verdict of the one signature rule, the same on every platform: see {@link Ed25519Rule}. */
     public boolean verifies(byte[] message, Signature signature) {
-        return Ed25519Rule.accepts(bytes, message, signature.bytes);
+        return SignatureMemo.knows(signature, List.of(this), message)
+                || Ed25519Rule.accepts(bytes, message, signature.bytes);
     }
 }

@@ -73,7 +73,7 @@ public final class SigningKey {
         } else if (kept == null) {
             nativeKey = key;
         }
-        return signature;
+        return SignatureMemo.made(signature, publicKey, message);
     }
 
     @Override

@@ -34,17 +34,17 @@ final class EditionMaker {
     private static final int BYTES_FETCHED_AT_ONCE = 4 << 20;
 
     private final Stripes stripes;
-private final Mender mender;
-private final HistoryEffects effects;
-private CompletableFuture<Optional<Hold.Claim>> borrowed = CompletableFuture.completedFuture(Optional.empty());
+    private final Mender mender;
+    private final HistoryEffects effects;
+    private CompletableFuture<Optional<Hold.Claim>> borrowed = CompletableFuture.completedFuture(Optional.empty());
 
-EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
-this.stripes = stripes;
-this.mender = mender;
-this.effects = effects;
-}
+    EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
+        this.stripes = stripes;
+        this.mender = mender;
+        this.effects = effects;
+    }
 
-/** From the whole copy. */
+    /** From the whole copy. */
     CompletableFuture<Optional<Hold.Claim>> first(
             long number, Period.Span span, Period.Edition edition, boolean mayImport) {
         SealingView state = stripes.state();
@@ -64,18 +64,18 @@ this.effects = effects;
     }
 
     /** One period at a time, since all of it is in memory. */
-boolean mayBorrow() {
-return borrowed.isDone();
-}
+    boolean mayBorrow() {
+        return borrowed.isDone();
+    }
 
-/** From any seat's whole copy. */
+    /** From any seat's whole copy. */
     CompletableFuture<Optional<Hold.Claim>> borrowing(long number, Period.Span span, Period.Edition edition) {
         WholeCopy own =
                 stripes.state().wholeCopy(ArchiveSource.NONE, stripes.shelf().store(), effects::rest);
         borrowed = BorrowedCopy.fetch(stripes, own, number, span, blankedIn(number, edition))
                 .thenCompose(whole ->
                         code(whole, targetOf(number, placementOf(edition), effects::rest), span, edition, false));
-return borrowed;
+        return borrowed;
     }
 
     private CompletableFuture<Optional<Hold.Claim>> code(

@@ -1,11 +1,10 @@
 package coop.tidewater.replica.history;
-import java.util.function.BooleanSupplier;
+
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
-import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
 import coop.tidewater.ledger.history.Contents;
 import coop.tidewater.ledger.history.LostTextsException;
 import coop.tidewater.ledger.history.SealingView;
-import coop.tidewater.ledger.history.Seats;
 import coop.tidewater.ledger.history.ShardPlacement;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.history.ShardsLackingException;
@@ -15,33 +14,30 @@ import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
-import java.io.UncheckedIOException;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
+import java.util.function.BooleanSupplier;
 
 /** This seat's work on one edition or seal of a period: where it takes its shards from, when it tries again, and what it says. */
 final class PeriodTask {
-private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
+    private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
     private static final int FAILURES_UNTIL_TOLD = 6;
 
     /** Readers that are a moment behind still find the edition before. */
     private static final int GRACE_MILLIS = 2_000;
 
-    
     /** @param hasWaitedForTexts long enough to count those that it lacks as lost */
-    record Tools(Stripes stripes, Mender mender, EditionMaker maker, ShelfSurvey survey, HistoryEffects effects, Clock clock, BooleanSupplier hasWaitedForTexts) {}
+    record Tools(
+            Stripes stripes,
+            Mender mender,
+            EditionMaker maker,
+            ShelfSurvey survey,
+            HistoryEffects effects,
+            Clock clock,
+            BooleanSupplier hasWaitedForTexts) {}
 
     private final long number;
 
@@ -87,7 +83,10 @@ private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
     }
 
     private static long heightOf(Period period) {
-        return period.open().map(Period.Edition::height).or(() -> period.seal().map(Period.Seal::height)).orElse(0L);
+        return period.open()
+                .map(Period.Edition::height)
+                .or(() -> period.seal().map(Period.Seal::height))
+                .orElse(0L);
     }
 
     boolean isFor(Period period) {
@@ -104,7 +103,8 @@ private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
 
     /** Seats that coded from different sources must come together, or none of their claims may reach a supermajority. */
     void followTheLead(Period period) {
-        Hold.Claim lead = period.open().filter(_ -> isDone).flatMap(this::leadingClaim).orElse(null);
+        Hold.Claim lead =
+                period.open().filter(_ -> isDone).flatMap(this::leadingClaim).orElse(null);
         if (lead == null || claim.filter(own -> !own.equals(lead)).isEmpty()) {
             return;
         }
@@ -162,14 +162,18 @@ private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
                         claim = made;
                         tools.survey.holds(number);
                     } else {
-                        retryMillis = clock.nowMillis() + Math.min(MAX_BACKOFF_MILLIS, (long) Reconciler.TICK_MILLIS << Math.min(failures++, Byte.SIZE));
+                        retryMillis = clock.nowMillis()
+                                + Math.min(
+                                        MAX_BACKOFF_MILLIS,
+                                        (long) Reconciler.TICK_MILLIS << Math.min(failures++, Byte.SIZE));
                         failed(period, Objects.requireNonNullElse(failure.getCause(), failure), giveUp);
                     }
                 });
     }
 
     private CompletableFuture<Optional<Hold.Claim>> hold(Hash digest) {
-        return tools.mender.mend(number, digest, height)
+        return tools.mender
+                .mend(number, digest, height)
                 .thenApply(head -> Optional.of(head.contents())
                         .filter(contents -> tools.stripes.placeIn(contents.placement()) != ShardPlacement.VACANT)
                         .map(Contents::claim));
@@ -191,9 +195,11 @@ private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
         }
         return vouchedFor
                 .map(Hold.Claim::digest)
-                .or(() -> forgottenEdition(period).filter(_ -> failures % 4 != 2).map(Hold.Claim::digest))
+                .or(() ->
+                        forgottenEdition(period).filter(_ -> failures % 4 != 2).map(Hold.Claim::digest))
                 .or(() -> period.seal().map(Period.Seal::digest))
-                .map(source -> tools.mender.mend(number, source, height).thenCompose(head -> maker.again(head, edition)))
+                .map(source ->
+                        tools.mender.mend(number, source, height).thenCompose(head -> maker.again(head, edition)))
                 .orElseGet(() -> maker.first(number, period.span(), edition, true));
     }
 
@@ -224,15 +230,20 @@ private static final int MAX_BACKOFF_MILLIS = 4 * STALL_MILLIS;
         }
         if (failures == FAILURES_UNTIL_TOLD) {
             effects.note(
-                    cause instanceof LostTextsException ? HistoryEffects.Happening.TEXTS_LOST : HistoryEffects.Happening.FAILING,
+                    cause instanceof LostTextsException
+                            ? HistoryEffects.Happening.TEXTS_LOST
+                            : HistoryEffects.Happening.FAILING,
                     number,
                     String.valueOf(cause.getMessage()));
         }
         hasLackedShards = cause instanceof ShardsLackingException;
         failuresInTouch += state.certified().height() > failedHeight ? 1 : 0;
         failedHeight = state.certified().height();
-        if (failures >= FAILURES_UNTIL_TOLD && period.seal().isPresent() && cause instanceof ShardsLackingException lacking) {
-            if ((lacking.haveAllAnswered() || failuresInTouch >= FAILURES_UNTIL_TOLD) && !period.seal().get().doubters().contains(self)) {
+        if (failures >= FAILURES_UNTIL_TOLD
+                && period.seal().isPresent()
+                && cause instanceof ShardsLackingException lacking) {
+            if ((lacking.haveAllAnswered() || failuresInTouch >= FAILURES_UNTIL_TOLD)
+                    && !period.seal().get().doubters().contains(self)) {
                 effects.say(new Hold(self, number, 0, Hold.Claim.DOUBT));
             }
             if (lacking.haveAllAnswered()) {

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.history;
 
-import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.ledger.archive.ArchiveSource;
@@ -21,11 +20,7 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -55,7 +50,6 @@ public final class Reconciler {
 
     private static final long HELD_BACK_UNTIL_TOLD_MILLIS = 3_600_000;
 
-    
     private final SealingView state;
     private final ShardShelf shelf;
     private final HistoryEffects effects;
@@ -98,7 +92,14 @@ public final class Reconciler {
         this.survey = new ShelfSurvey(self, shelf);
         this.remains = new RemainsEraser(stripes, survey, clock);
         var mender = new Mender(stripes, effects, remains, random);
-this.tools = new PeriodTask.Tools(stripes, mender, new EditionMaker(stripes, mender, effects), survey, effects, clock, () -> clock.nowMillis() - textsMovedMillis > LOST_TEXT_PATIENCE_MILLIS);
+        this.tools = new PeriodTask.Tools(
+                stripes,
+                mender,
+                new EditionMaker(stripes, mender, effects),
+                survey,
+                effects,
+                clock,
+                () -> clock.nowMillis() - textsMovedMillis > LOST_TEXT_PATIENCE_MILLIS);
         this.audit = new PeerAudit(stripes, random);
         this.sweeper = new EditionSweeper(state, shelf, clock);
         // Or a node that is often restarted would read the same periods every time.
@@ -181,7 +182,7 @@ this.tools = new PeriodTask.Tools(stripes, mender, new EditionMaker(stripes, men
     }
 
     private PeriodTask taskFor(long number) {
-return tasks.computeIfAbsent(number, _ -> PeriodTask.unbegun(number, tools));
+        return tasks.computeIfAbsent(number, _ -> PeriodTask.unbegun(number, tools));
     }
 
     private void scrubIfDue(Periods periods) {
@@ -226,7 +227,8 @@ return tasks.computeIfAbsent(number, _ -> PeriodTask.unbegun(number, tools));
         if (task.isDue() && mayBegin(period)) {
             task.begin(period, () -> tasks.remove(number));
         }
-        if (task.sayUntilSettled(period) && sweeper.dropOtherEditions(number, period.seal().orElseThrow())) {
+        if (task.sayUntilSettled(period)
+                && sweeper.dropOtherEditions(number, period.seal().orElseThrow())) {
             survey.settled(number);
             tasks.remove(number);
         }
@@ -235,10 +237,12 @@ return tasks.computeIfAbsent(number, _ -> PeriodTask.unbegun(number, tools));
     private boolean mayBegin(Period period) {
         return period.open().isPresent()
                 ? !putsOffCoding || period.seal().isPresent()
-                : tasks.values().stream().filter(PeriodTask::isBusy).count() < MAX_REPAIRS_AT_ONCE + (long) state.periods().sealing().open().size();
+                : tasks.values().stream().filter(PeriodTask::isBusy).count()
+                        < MAX_REPAIRS_AT_ONCE
+                                + (long) state.periods().sealing().open().size();
     }
 
-/** Any thread may ask, and may wait for the disk. A shard that is to be rebuilt goes to {@link #rebuild}. */
+    /** Any thread may ask, and may wait for the disk. A shard that is to be rebuilt goes to {@link #rebuild}. */
     public byte[] answerFromShelf(ShardQuestion question) {
         if (question instanceof ShardQuestion.Uncoded asked) {
             return lends(asked)
@@ -256,7 +260,9 @@ return tasks.computeIfAbsent(number, _ -> PeriodTask.unbegun(number, tools));
         try {
             Periods periods = state.periods();
             return (asked.isBlock() ? periods.withBlock(asked.number()) : periods.withPage(asked.number()))
-                    .stream().anyMatch(number -> periods.get(number).isDoubtedIn(state.lineage().newest().roster()));
+                    .stream()
+                            .anyMatch(number -> periods.get(number)
+                                    .isDoubtedIn(state.lineage().newest().roster()));
         } catch (NotHeldException noState) {
             return false;
         }

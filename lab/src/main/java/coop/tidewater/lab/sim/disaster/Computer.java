@@ -20,7 +20,6 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.replica.host.Clock;
-import coop.tidewater.replica.host.Signer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
@@ -53,6 +52,7 @@ final class Computer implements Platform, Clock {
     private @Nullable SimulatedConnections connections;
     private boolean diesWithThePower;
     private int losses;
+    private long wholeHeight;
 
     /** Its folder is as the manual leaves it. */
     Computer(Federation federation, int id, NodeKeys keys, Map<String, String> settings, SplittableRandom random)
@@ -100,6 +100,7 @@ final class Computer implements Platform, Clock {
 
     void stop(boolean losesPower) {
         federation.story().on(this);
+        wholeHeight = wholeHeight();
         volume.dieAfter(0);
         Optional.ofNullable(supervisor).ifPresent(Supervisor::close);
         supervisor = null;
@@ -149,9 +150,24 @@ final class Computer implements Platform, Clock {
         return Optional.ofNullable(supervisor).map(Supervisor::status);
     }
 
+    /** That of its ledger, now or when it last ran. It is -1 while that lacks what a snapshot has skipped. */
+    long wholeHeight() {
+        return running()
+                .map(life -> life.node().ledger())
+                .map(ledger -> ledger.hasState()
+                                && federation
+                                        .monitor()
+                                        .firstWithoutLines(ledger)
+                                        .isEmpty()
+                        ? ledger.certified().header().height()
+                        : -1)
+                .orElse(wholeHeight);
+    }
+
     /** Only while it is down. */
     void replace(Path path, Volume.Backup backup) throws IOException {
         volume.restore(path, backup);
+        wholeHeight = ledgerFolder().startsWith(path) ? 0 : wholeHeight;
         countLoss();
     }
 
@@ -259,11 +275,6 @@ final class Computer implements Platform, Clock {
     @Override
     public RandomGenerator random() {
         return random;
-    }
-
-    @Override
-    public Signer signerFrom(Signer withTheKeys) {
-        return federation.signatures().around(withTheKeys, Federation.seatOf(id).blockKey());
     }
 
     @Override

@@ -4,6 +4,7 @@ import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
 import coop.tidewater.lab.sim.disaster.Mishaps.Loss;
 import coop.tidewater.lab.sim.files.Volume;
+import coop.tidewater.protocol.crypto.SignatureMemo;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -72,7 +74,7 @@ public final class Disaster {
     public static Result run(long seed, Consumer<String> listener) {
         try {
             var disaster = new Disaster(new SplittableRandom(seed), listener);
-            disaster.story.during(disaster::playToTheEnd);
+            SignatureMemo.during(() -> disaster.story.during(disaster::playToTheEnd));
             return new Result(seed, disaster.federation.monitor().findings().violations(), disaster.story.counts());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -235,11 +237,11 @@ public final class Disaster {
         for (Computer victim : victims) {
             victim.stop(losesPower);
         }
+        Computer source = sourceForTheKeeper();
         for (Computer victim : victims) {
-            boolean isLate = !victim.equals(keeper)
-                    && late.size() < (founders - 1) / 3
-                    && random.nextDouble() < chanceOfLateness;
-            Loss loss = victim.equals(keeper) || isLate ? Loss.NOTHING : losses.get();
+            boolean isSpared = victim.equals(keeper) || victim.equals(source);
+            boolean isLate = !isSpared && late.size() < (founders - 1) / 3 && random.nextDouble() < chanceOfLateness;
+            Loss loss = isSpared || isLate ? Loss.NOTHING : losses.get();
             story.count(
                     (losesPower ? "power_lost_and_" : "killed_and_")
                             + loss.name().toLowerCase(Locale.ROOT),
@@ -256,6 +258,15 @@ public final class Disaster {
                 late.add(victim);
             }
         }
+    }
+
+    /** The keeper itself, unless it has taken a snapshot since it was chosen, and has yet to fill in what that skipped. */
+    private Computer sourceForTheKeeper() {
+        if (keeper.wholeHeight() >= 0) {
+            return keeper;
+        }
+        story.count("keepers_that_were_filling_in", "node " + keeper);
+        return Collections.max(seated(), Comparator.comparingLong(Computer::wholeHeight));
     }
 
     private void startAll(boolean mayCrash) {

@@ -54,7 +54,7 @@ final class Federation implements AutoCloseable {
     private final Story story;
     private final HistoryMonitor monitor;
     private final MemoryStore foundingState = new MemoryStore();
-    private final KnownSignatures signatures = new KnownSignatures();
+
     private final Genesis genesis;
     private final Map<String, String> settings;
     private final List<Computer> computers = new ArrayList<>();
@@ -244,10 +244,6 @@ final class Federation implements AutoCloseable {
 
     MemoryStore foundingState() {
         return foundingState;
-    }
-
-    KnownSignatures signatures() {
-        return signatures;
     }
 
     Genesis genesis() {

@@ -120,6 +120,18 @@ final class HistoryMonitor {
     void audit(Computer computer, Ledger ledger) {
         firstLacking(ledger, ledger.governance().archives().released().height())
                 .ifPresent(block -> findings.add(Promise.P1, "node " + computer + " lacks " + block));
+        firstWithoutLines(ledger)
+                .ifPresent(block -> findings.add(Promise.P1, "node " + computer + " lacks the lines of " + block));
+    }
+
+    /** Of the blocks that are not released. */
+    Optional<BlockHeader> firstWithoutLines(Ledger ledger) {
+        return answered.tailMap(ledger.governance().archives().released().height(), false).values().stream()
+                .takeWhile(
+                        block -> block.height() <= ledger.certified().header().height())
+                .filter(block -> block.actionCount() > 0
+                        && ledger.lines().volumeAt(block.position()).isEmpty())
+                .findFirst();
     }
 
     Optional<BlockHeader> firstLacking(Ledger ledger, long afterHeight) {

@@ -92,7 +92,9 @@ final class Rescuers {
         if (hasALastResort && (!awaitsADisk || isImpatient)) {
             federation.story().count("files_put_aside", lastResort.group(1));
             lastToRun.replace(lastToRun.folder().path().resolve(lastResort.group(1)), Volume.Backup.NOTHING);
-        } else if (hasALastResort || advice.contains("would take part")) {
+            return;
+        }
+        if (hasALastResort || advice.contains("would take part")) {
             federation.computers().stream()
                     .filter(late -> !present.contains(late))
                     .findFirst()
