@@ -1,22 +1,15 @@
 /** How long claims and departures take, through each interface, in co-ops of three sizes. Every tenth rent bounces. */
-import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { expect, test } from "@playwright/test";
 import { FolderStore } from "../src/folder-store.ts";
 import { changeClaim, collectionOfDue, Dues, exportAccount, localMonthOf, Outbox, signAction } from "../src/index.ts";
-import { Network, ROOT } from "./network.ts";
+import { found, timer } from "./large-coop.ts";
+import { Network } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 
 const FIRST_TENANT = 4n;
 const MOST_TENANTS = 5_000;
 const GRANTS_AT_ONCE = 250;
-
-async function found(network: Network, members: number): Promise<void> {
-  const java = join((await network.commons("jdk")).trim(), "bin/java");
-  const source = join(ROOT, "cli/src/test/java/coop/tidewater/cli/CrowdedDemo.java");
-  execFileSync(java, ["-cp", join(ROOT, "dist/*"), source, network.folder, String(members)], { stdio: "pipe" });
-  await network.start(4);
-}
 
 async function grant(network: Network, name: string, tenants: number): Promise<void> {
   const { client, key } = network.member("alice");
@@ -50,12 +43,7 @@ for (const members of [10, 10_000, 300_000]) {
   test(`a co-op of ${members} members`, async ({ browser }) => {
     test.setTimeout(900_000);
     const [network, tenants] = [new Network(undefined, true), Math.min(members, MOST_TENANTS)];
-    const time = async <T>(what: string, step: () => Promise<T>) => {
-      const start = performance.now();
-      const result = await step();
-      console.log(`${members}: ${what}: ${((performance.now() - start) / 1000).toFixed(2)} s`);
-      return result;
-    };
+    const time = timer(members);
     const command = (line: string) => time(`commons ${line}`, () => network.commons(...line.split(" ")));
     try {
       await found(network, members);

@@ -7,6 +7,7 @@ import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer }
 import { NewKey } from "./new-key.ts";
 import { Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
 import { Budget, Quota } from "./quotas.ts";
+import { Fee, RecordWrites } from "./records.ts";
 import { Row } from "./row.ts";
 import { Name, RunId } from "./run-id.ts";
 import {
@@ -196,6 +197,7 @@ const WireOperation = union({
   seatBoard: [124, { space: varint, poll: varint, slate: Slate }],
   clearPoll: [125, { space: varint, number: varint }],
   adoptBylaws: [126, { treasury: varint, bylaws: optional(Bylaws) }],
+  writeRecords: [127, { space: varint, writes: RecordWrites, fee: optional(Fee), turn: optional(varint) }],
   expel: [34, { space: varint, member: varint, bans: flag }],
 });
 type WireOperation = Decoded<typeof WireOperation>;
@@ -237,6 +239,7 @@ function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
 
 /** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
 export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
+  if (operation.kind === "writeRecords") return operation.fee && { ...operation.fee, isIssued: false };
   const paying = operation.kind === "enact" ? operation.change : operation;
   if (
     paying.kind !== "transfer" &&
@@ -351,7 +354,7 @@ const CLAIM_VERDICTS = [
   "in debt",
   "account closed",
 ] as const;
-const POLL_VERDICTS = [
+const POLL_AND_RECORD_VERDICTS = [
   "no such roll",
   "no such poll",
   "not on roll",
@@ -361,11 +364,13 @@ const POLL_VERDICTS = [
   "no bylaws",
   "not elected",
   "still kept",
+  "version differs",
+  "not the owner",
 ] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =
   | (typeof FIRST_VERDICTS | typeof CLAIM_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number]
-  | (typeof POLL_VERDICTS)[number]
+  | (typeof POLL_AND_RECORD_VERDICTS)[number]
   | "approved"
   | "over ceiling";
 
@@ -375,7 +380,7 @@ for (const [index, verdict] of MEMBERS_VERDICTS.entries()) VERDICTS[50 + index] 
 VERDICTS[70] = "approved";
 for (const [index, verdict] of CLAIM_VERDICTS.entries()) VERDICTS[100 + index] = verdict;
 VERDICTS[120] = "over ceiling";
-for (const [index, verdict] of POLL_VERDICTS.entries()) VERDICTS[83 + index] = verdict;
+for (const [index, verdict] of POLL_AND_RECORD_VERDICTS.entries()) VERDICTS[83 + index] = verdict;
 for (const [index, verdict] of PRIVACY_VERDICTS.entries()) VERDICTS[80 + index] = verdict;
 
 const DONE_BUT_FOR_ROWS = 0x80;

@@ -102,6 +102,7 @@ export { isWon, type Poll, PollQuestion, type Roll, type Slate } from "./polls.t
 export { type Query, queries, type Reading } from "./queries.ts";
 export type { Paid } from "./receipt-book.ts";
 export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
+export { ABSENT, type Fee, type RecordWrite } from "./records.ts";
 export {
   type Invited,
   type InvitingMany,
@@ -119,6 +120,7 @@ export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason
 export { type Dialect, type RegisterSheet, registerOfSheet, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";
 export { ballotsOf, clearPoll, drawRoll, Refused, votersOf } from "./space-polls.ts";
+export { type FoundRecord, SpaceRecords } from "./space-records.ts";
 export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";
 export type { Account, AccountCard, Governance, Space, WholePost } from "./state.ts";
 export { type CreditLine, spendable } from "./state.ts";

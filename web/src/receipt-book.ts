@@ -90,7 +90,11 @@ export class ReceiptBook {
 
 /** The ledger cannot tell such a payment's repeat from another. */
 const addsUp = (operation: Operation) =>
-  operation.kind === "transfer" || (operation.kind === "payRequest" && claimCodeIn(operation.made) !== undefined);
+  operation.kind === "transfer" ||
+  (operation.kind === "writeRecords" &&
+    operation.fee !== undefined &&
+    !operation.writes.some(({ kind }) => kind === "put")) ||
+  (operation.kind === "payRequest" && claimCodeIn(operation.made) !== undefined);
 const nameOf = (operation: Operation) => toHex(Operation.encode(operation));
 const wordsOf = (note = "") => note.split(" ").filter(Boolean);
 

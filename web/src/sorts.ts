@@ -4,6 +4,7 @@ import { ROLES } from "./actions.ts";
 import { Claim, ClaimKey } from "./claims.ts";
 import { Key } from "./crypto.ts";
 import { BallotPaper, Constitution, Poll, PollKey, Roll } from "./polls.ts";
+import { KeyText, SpaceRecord } from "./records.ts";
 import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
 import { bytes, type Codec, choice, type Decoded, fixed, flag, list, record, text, varint } from "./wire.ts";
@@ -67,6 +68,8 @@ export const sorts = {
   /** `votersOf` and `ballotsOf` read these two. */
   voters: ofSpace(68, PollKey, bytes),
   ballots: ofSpace(69, PollKey, BallotPaper),
+  /** The expired are among them. `SpaceRecords` leaves those out. */
+  records: ofSpace(73, KeyText, SpaceRecord),
   accounts: byNumber(24, "coops", Nothing),
 };
 

@@ -29,7 +29,7 @@ export async function opened(key: SigningKey, given: Uint8Array): Promise<string
   const secret = await envelopes.unwrap(epoch, placeOf(epoch, 7n), await envelopes.pairOf(ofGroup));
   if (!secret) return "no epoch";
   if (!envelopes.isSigned(group) || !envelopes.isSignedFor(epoch, turn)) return "unsigned";
-  const plain = await envelopes.openText(secret, author, text.ciphertext);
+  const plain = await envelopes.openText(secret, envelopes.textContext(author), text.ciphertext);
   if (!plain) return "no text";
   const past = await envelopes.openSecrets(epoch, epoch.past, epoch.pastSecrets, await envelopes.pairOf(secret));
   const granted = await envelopes.openSecrets(grant, grant.epochs, grant.secrets, own);
@@ -47,7 +47,10 @@ export async function sealedPostVectors(key: SigningKey) {
   const secretOf = (epoch: bigint) => new Map([[epoch, new Uint8Array(16).fill(Number(epoch))]]);
   const group = await envelopes.newGroup(3n, other, holders);
   const epoch = await envelopes.newEpoch(4n, 3n, other, new Map([[200n, group]]), secretOf(5n));
-  const text = decode(SealedText, await envelopes.sealText(201n, epoch, 3n, new TextEncoder().encode("Grüße")));
+  const text = decode(
+    SealedText,
+    await envelopes.sealText(201n, epoch, envelopes.textContext(3n), new TextEncoder().encode("Grüße")),
+  );
   const ask = { kind: "ask", asker: { account: 7n, key: key.publicKey }, epochs: [9n] } as const;
   const sound = {
     space: 2n,

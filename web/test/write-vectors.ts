@@ -121,6 +121,24 @@ async function actions() {
     { kind: "callElection", space: 2n, roll: 4n, slate: SLATE },
     { kind: "seatBoard", space: 2n, poll: 6n, slate: SLATE },
     { kind: "clearPoll", space: 2n, number: 5n },
+    {
+      kind: "writeRecords",
+      space: 2n,
+      writes: [
+        { kind: "expect", key: "prices", expected: 3n },
+        { kind: "delete", key: "Küche/9", expected: 4n },
+        {
+          kind: "put",
+          key: "hall/9",
+          expected: 0n,
+          value: Uint8Array.of(1, 2),
+          expires: 1_800_000_000_000n,
+          isShared: true,
+        },
+      ],
+      fee: { recipient: 9n, amount: 20n },
+      turn: 300n,
+    },
     { kind: "adoptBylaws", treasury: 3n, bylaws: { space: 2n, roll: 4n, quorum: 3n, seconds: 600n } },
     {
       kind: "changeClaim",

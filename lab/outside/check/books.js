@@ -42,6 +42,7 @@ export class Books {
 function creditOf({ signer, operation }) {
   const { kind, payer, recipient, amount, reference, name, change } = operation;
   if (kind === 'transfer' || kind === 'payRequest') return { payer: signer, recipient, amount, reference };
+  if (operation.fee) return { payer: signer, ...operation.fee, reference: '' };
   if (kind === 'payFrom') return { payer, recipient, amount, reference };
   if (kind === 'collect') return { payer, recipient, amount, reference: name };
   return kind === 'enact' && change.kind === 'issue' && { recipient: change.recipient, amount: change.amount, reference: '' };

@@ -134,7 +134,7 @@ export const checks = {
     function* compareBefore(index) {
       while (reads.at(-1)?.position < (history.order[index]?.position ?? history.position + 1)) {
         const read = reads.pop();
-        const expected = model.expected(read.array, read.number);
+        const expected = model.expected(read.array, read.number, read.value?.asOf);
         if (!shows(read.value, expected)) yield { read, expected };
       }
     }

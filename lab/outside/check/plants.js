@@ -8,7 +8,7 @@ const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
 const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
 const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT] = [83, 84, 85, 86, 87, 88, 89, 90, 91];
-const [NO_MANDATE, APPROVED] = [54, 70];
+const [NOT_IN_SPACE, NO_MANDATE, APPROVED, VERSION_DIFFERS, NOT_THE_OWNER] = [8, 54, 70, 92, 93];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -191,6 +191,10 @@ const plants = {
     'one officer adopts bylaws': (record) => record.overrule('adoptBylaws', APPROVED),
     'a board is seated that has not won': (record) => record.overrule('seatBoard', NOT_ELECTED),
     'a chair erases the ballots': (record) => record.overrule('clearPoll', STILL_KEPT),
+    'two members book one slot': (record) => record.overrule('writeRecords', VERSION_DIFFERS),
+    'a record is replaced by another than its owner': (record) => record.overrule('writeRecords', NOT_THE_OWNER),
+    'a record is put though its payment fails': (record) => record.overrule('writeRecords', INSUFFICIENT_FUNDS),
+    'a stranger puts a record': (record) => record.overrule('writeRecords', NOT_IN_SPACE),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
     'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
   },
@@ -268,6 +272,7 @@ const plants = {
       record.change(read, { value: { claims: read.value.claims.slice(1) } });
     },
     'a tally is miscounted': (record) => record.misreadRows('polls', (rows) => rows.with(0, rows[0].with(-1, [9, 0, 0]))),
+    'a record is left out': (record) => record.misreadRows('records', (rows) => rows.slice(1)),
     'a ballot is left out': (record) => record.misreadRows('ballots', (rows) => rows.slice(1)),
   },
   'P5 no supermajority, no order': {

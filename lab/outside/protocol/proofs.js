@@ -41,9 +41,9 @@ export function openRecord(array, number, proof, header) {
   return { ...record, hasMoreRoles: false, roles: [...record.roles, ...more].sort((a, b) => a - b) };
 }
 
-export const SORTS = { members: 16, moderators: 17, listings: 18, claims: 32, debts: 33, offers: 34, polls: 66, ballots: 69 };
+export const SORTS = { members: 16, moderators: 17, listings: 18, claims: 32, debts: 33, offers: 34, polls: 66, ballots: 69, records: 73 };
 /** The lowest key of each is so many zeros, or else one. */
-export const LOWEST_KEY_BYTES = { claims: 10, debts: 10, offers: 10, ballots: 2 };
+export const LOWEST_KEY_BYTES = { claims: 10, debts: 10, offers: 10, ballots: 2, records: 0 };
 
 const keyNumber = (r) => parseInt(r.bytes().toString('hex') || '0', 16);
 
@@ -53,11 +53,19 @@ const ROWS = {
     return [keyNumber(key), question, voters, quorum, closes, ballots, votes];
   },
   ballots: (key, value) => [keyNumber(key), keyNumber(key), Reader.whole(value, shapes.ballot).choices],
+  records: (key, value, length) => [key.take(length).toString(), Reader.whole(value, shapes.spaceRecord)],
 };
+
+/** Without the records that have expired. */
+function openRows(list, space, proof, header) {
+  const entries = entriesUnder(SORTS[list].toString(16), openLeaf('spaces', space, proof, header).tree, proof.body);
+  const rows = entries.map(({ key, value }) => ROWS[list](new Reader(fromHex(key.slice(2))), value, key.length / 2 - 1));
+  return { asOf: header.time, rows: rows.filter(([, { expires }]) => !expires || header.time < expires) };
+}
 
 /** One of a space's lists, which must be whole, as pairs of an account and its role or whether it is banned. */
 export function openList(list, space, proof, header) {
-  if (list in ROWS) return { rows: entriesUnder(SORTS[list].toString(16), openLeaf('spaces', space, proof, header).tree, proof.body).map(({ key, value }) => ROWS[list](new Reader(fromHex(key.slice(2))), value)) };
+  if (list in ROWS) return openRows(list, space, proof, header);
   if (SORTS[list] >= SORTS.claims) return openClaims(list, space, proof, header);
   const record = openLeaf('spaces', space, proof, header);
   const pairOf = ({ key, value }) => [parseInt(key.slice(4) || '0', 16), list === 'listings' ? Reader.whole(value, shapes.listing).isBan : value[0]];

@@ -70,6 +70,12 @@ export const poll = (r) => ({
 });
 export const ballot = (r) => ({ choices: r.list(number), keyMark: r.hex(8) });
 
+const fee = (r) => ({ recipient: r.varint(), amount: r.varint() });
+const content = (r) => ({ value: r.bytes().toString('hex'), expires: r.varint(), isShared: r.flag() });
+export const WRITES = ['expect', 'delete', 'put'];
+const recordWrite = (r, kind = WRITES[r.octet()]) => ({ kind, key: r.text(), expected: r.varint(), content: kind === 'put' && content(r) });
+export const spaceRecord = (r) => ({ version: r.varint(), owner: r.varint(), fee: r.optional(fee), puts: r.varint(), ...content(r) });
+
 const motion = (r) =>
   oneOf(r, {
     0: () => ({ kind: 'withdraw' }),
@@ -144,6 +150,7 @@ const operation = (r) =>
     124: () => ({ kind: 'seatBoard', space: r.varint(), poll: r.varint(), slate: slate(r) }),
     125: () => ({ kind: 'clearPoll', space: r.varint(), number: r.varint() }),
     126: () => ({ kind: 'adoptBylaws', account: r.varint(), bylaws: r.optional(bylaws) }),
+    127: () => ({ kind: 'writeRecords', space: r.varint(), writes: r.list(recordWrite), fee: r.optional(fee), turn: r.optional(number) }),
   });
 
 export const action = (r) => ({

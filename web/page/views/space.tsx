@@ -9,6 +9,7 @@ import { when } from "../words.ts";
 import { RenewKey } from "./key-file.tsx";
 import { Who } from "./payee.tsx";
 import { Polls } from "./polls.tsx";
+import { Records } from "./records.tsx";
 import { listingOf, Roles, reviewBan, Standing } from "./space-people.tsx";
 
 const REREAD_MILLIS = 30_000;
@@ -70,6 +71,9 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
         />
         {!space.secrecy && !session.connection.isInVersion1 && (space.open || role) && (
           <Polls session={session} space={number} isIn={isIn} />
+        )}
+        {isIn && !session.connection.isInVersion1 && (
+          <Records session={session} space={number} isClosed={!!space.secrecy} moderates={moderates} />
         )}
         {moderates && (
           <Roles session={session} number={number} space={space} isAdmin={role === "admin" || space.admins === 0n} />

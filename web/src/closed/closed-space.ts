@@ -3,8 +3,9 @@ import type { Trying } from "../failover.ts";
 import type { Member } from "../member.ts";
 import { queries } from "../queries.ts";
 import type { Entry } from "../receipts.ts";
+import type { RecordWrite, SpaceRecord } from "../records.ts";
 import type { Secrecy, WholePost } from "../state.ts";
-import { equal, toHex, whole } from "../wire.ts";
+import { equal, MAX_VARINT, toHex, whole } from "../wire.ts";
 import { Envelopes, parse, SealedText, type Secrets } from "./envelopes.ts";
 import { pairOfDevice } from "./hpke.ts";
 import { epochsAmong, KeyLog } from "./key-log.ts";
@@ -83,17 +84,39 @@ export class ClosedSpace {
     const sealed = await this.#envelopes.sealText(
       keyEpoch,
       (await this.#log.epoch(keyEpoch)) as KeyEpoch,
-      this.member.account,
+      this.#envelopes.textContext(this.member.account),
       text,
     );
     return { kind: "post", space: this.#view.number, body: salted(sealed), seal: { purpose: "text", turn } };
   }
 
+  /** For `SpaceRecords`, as is `openRecord`. */
+  async sealRecords(plain: readonly RecordWrite[]): Promise<{ writes: RecordWrite[]; turn: bigint }> {
+    const { turn, keyEpoch } = await this.#withSoundKeys();
+    const epoch = (await this.#log.epoch(keyEpoch)) as KeyEpoch;
+    const seal = async (write: RecordWrite) => {
+      if (write.kind !== "put") return write;
+      const context = this.#envelopes.recordContext(this.member.account, write.key);
+      return { ...write, value: await this.#envelopes.sealText(keyEpoch, epoch, context, write.value) };
+    };
+    return { writes: await Promise.all(plain.map(seal)), turn };
+  }
+
+  openRecord(key: string, { value, owner }: SpaceRecord): Promise<Opened> {
+    return this.#open(value, MAX_VARINT, this.#envelopes.recordContext(owner, key));
+  }
+
   async open(post: WholePost): Promise<Opened> {
+    return post.text
+      ? this.#open(post.text, post.number, this.#envelopes.textContext(post.author))
+      : { legibility: "erased", text: undefined };
+  }
+
+  async #open(bytes: Uint8Array, epochsBelow: bigint, context: Uint8Array): Promise<Opened> {
     const log = this.#log;
-    const sealed = parse(SealedText, post.text);
-    if (!sealed || sealed.epoch >= post.number || !(await log.epoch(sealed.epoch))) {
-      return { legibility: post.text ? "garbled" : "erased", text: undefined };
+    const sealed = parse(SealedText, bytes);
+    if (!sealed || sealed.epoch >= epochsBelow || !(await log.epoch(sealed.epoch))) {
+      return { legibility: "garbled", text: undefined };
     }
     let secret = await log.known(sealed.epoch);
     if (!secret) {
@@ -105,7 +128,7 @@ export class ClosedSpace {
         return { legibility: isOwed ? "awaiting key" : "withheld", text: undefined };
       }
     }
-    const text = await this.#envelopes.openText(secret, post.author, sealed.ciphertext);
+    const text = await this.#envelopes.openText(secret, context, sealed.ciphertext);
     return { legibility: text ? "readable" : "garbled", text };
   }
 

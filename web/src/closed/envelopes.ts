@@ -45,14 +45,14 @@ export class Envelopes {
     this.#place = concat(network, varint.encode(space));
   }
 
-  async sealText(epoch: bigint, { recipient }: KeyEpoch, author: bigint, plain: Uint8Array): Promise<Uint8Array> {
-    const ciphertext = await seal(recipient, this.#textContext(author), plain);
+  async sealText(epoch: bigint, { recipient }: KeyEpoch, context: Uint8Array, plain: Uint8Array): Promise<Uint8Array> {
+    const ciphertext = await seal(recipient, context, plain);
     if (!ciphertext) throw new Error("the post could not be encrypted");
     return SealedText.encode({ epoch, ciphertext });
   }
 
-  async openText(secret: Uint8Array, author: bigint, ciphertext: Uint8Array): Promise<Uint8Array | undefined> {
-    return (await this.pairOf(secret)).open(this.#textContext(author), ciphertext);
+  async openText(secret: Uint8Array, context: Uint8Array, ciphertext: Uint8Array): Promise<Uint8Array | undefined> {
+    return (await this.pairOf(secret)).open(context, ciphertext);
   }
 
   async newGroup(account: bigint, key: Signer, holders: readonly Holder[]): Promise<Group> {
@@ -136,7 +136,12 @@ export class Envelopes {
     return { ...note, signature: await key.sign(this.#messageOf(note, turn)) };
   }
 
-  #textContext(author: bigint): Uint8Array {
+  /** So nobody can pass a value off as their own, or as another key's. */
+  recordContext(owner: bigint, key: string): Uint8Array {
+    return labelledHash("commons/closed/record/1", this.#place, varint.encode(owner), text.encode(key));
+  }
+
+  textContext(author: bigint): Uint8Array {
     return labelledHash("commons/closed/text/1", this.#place, varint.encode(author));
   }
 

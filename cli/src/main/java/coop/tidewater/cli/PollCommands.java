@@ -256,7 +256,7 @@ final class PollCommands {
             @Parameters(paramLabel = "POLL-OR-ROLL") long number)
             throws IOException {
         try (Session session = acting.open()) {
-            new SpacePolls(session.client(), space).clear(number, session.signerOf(acting.key()));
+            new SpacePolls(session.client(), space).clear(number, session.signerOf(acting.key(), true));
             acting.home().say("It is cleared. The history still has each of its actions.");
         }
     }

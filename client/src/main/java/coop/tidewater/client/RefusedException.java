@@ -2,13 +2,13 @@ package coop.tidewater.client;
 
 import coop.tidewater.protocol.action.Verdict;
 
-/** One of a job's actions has a receipt which says that the rules refused it. */
+/** It is proved that the rules refuse a step of a job. */
 public final class RefusedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final Verdict verdict;
 
-    RefusedException(Verdict verdict) {
+    public RefusedException(Verdict verdict) {
         super(verdict.reason());
         this.verdict = verdict;
     }

@@ -19,6 +19,7 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
@@ -35,6 +36,9 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.records.Fee;
+import coop.tidewater.protocol.records.RecordWrite;
+import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Change;
@@ -220,6 +224,18 @@ class SharedVectorsTest {
             case "seatBoard" -> new Operation.SeatBoard(2, 6, slate());
             case "clearPoll" -> new Operation.ClearPoll(2, 5);
             case "adoptBylaws" -> new Operation.AdoptBylaws(3, Optional.of(new Bylaws(2, 4, 3, 600)));
+            case "writeRecords" ->
+                new WriteRecords(
+                        2,
+                        List.of(
+                                new RecordWrite.Expect("prices", 3),
+                                new RecordWrite.Delete("Küche/9", 4),
+                                new RecordWrite.Put(
+                                        "hall/9",
+                                        0,
+                                        new SpaceRecord.Content(new byte[] {1, 2}, 1_800_000_000_000L, true))),
+                        Optional.of(new Fee(9, 20)),
+                        OptionalLong.of(300));
             case "depart" -> new Depart(9, OptionalInt.of(3));
             case "payFrom" ->
                 new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000), 900);

@@ -17,6 +17,7 @@ import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.Hash;
@@ -41,6 +42,7 @@ import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 
 /** Says in plain words what actions do, and what has gone wrong. */
 public final class Words {
@@ -141,6 +143,15 @@ public final class Words {
                         + "\"";
             case Operation.Invite invite ->
                 "invites " + AccountName.of(invite.member()) + " to space " + invite.space();
+            case WriteRecords asked ->
+                "writes "
+                        + asked.writes().stream()
+                                .map(write -> "\"" + harmless(write.key()) + "\"")
+                                .collect(Collectors.joining(", "))
+                        + " in space " + asked.space()
+                        + asked.fee()
+                                .map(fee -> ", and " + of(new Operation.Transfer(fee.recipient(), fee.amount()), unit))
+                                .orElse("");
             case Operation.InPolls voting -> PollWords.of(voting);
             case Operation.AdoptBylaws asked ->
                 "has " + AccountName.of(asked.treasury()) + " " + PollWords.of(asked.bylaws());
@@ -278,6 +289,7 @@ public final class Words {
                     case POST -> "post " + number;
                     case ROLL -> "roll " + number;
                     case POLL -> "poll " + number;
+                    case VERSION -> "version " + number;
                     case PROPOSAL -> "proposal " + number;
                     case ACCOUNT -> "account " + AccountName.of(number);
                     case NOTHING -> "number " + number;

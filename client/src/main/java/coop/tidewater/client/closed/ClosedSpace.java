@@ -10,12 +10,15 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Secrecy;
 import coop.tidewater.protocol.state.Space;
@@ -112,18 +115,46 @@ public final class ClosedSpace {
                 "a post to a closed space has from 1 to " + MAX_TEXT_BYTES + " bytes");
         Secrecy secrecy = withSoundKeys();
         byte[] sealed = envelopes.sealText(
-                secrecy.keyEpoch(), log.epoch(secrecy.keyEpoch()).orElseThrow(), own.account(), text);
+                secrecy.keyEpoch(),
+                log.epoch(secrecy.keyEpoch()).orElseThrow(),
+                envelopes.textContext(own.account()),
+                text);
         return Operation.Publish.of(view.number(), sealed).under(new Seal(Seal.Purpose.TEXT, secrecy.turn()));
     }
 
+    WriteRecords seal(WriteRecords plain) {
+        Secrecy secrecy = withSoundKeys();
+        KeyEpoch epoch = log.epoch(secrecy.keyEpoch()).orElseThrow();
+        return plain.withValues(
+                put -> envelopes.sealText(
+                        secrecy.keyEpoch(),
+                        epoch,
+                        envelopes.recordContext(own.account(), put.key()),
+                        put.content().value()),
+                secrecy.turn());
+    }
+
     public Opened open(WholePost post) {
+        return post.isErased()
+                ? Opened.ofPlain(post)
+                : open(
+                        post.text(),
+                        post.number(),
+                        envelopes.textContext(post.post().author()));
+    }
+
+    Opened open(String recordKey, SpaceRecord found) {
+        return open(found.content().value(), Long.MAX_VALUE, envelopes.recordContext(found.owner(), recordKey));
+    }
+
+    private Opened open(byte[] bytes, long epochsBelow, Hash context) {
         Envelopes.SealedText sealed =
-                Envelopes.parse(post.text(), Envelopes.SealedText::decode).orElse(null);
+                Envelopes.parse(bytes, Envelopes.SealedText::decode).orElse(null);
         forgetWhatWasGivenUp();
         if (sealed == null
-                || sealed.epoch() >= post.number()
+                || sealed.epoch() >= epochsBelow
                 || log.epoch(sealed.epoch()).isEmpty()) {
-            return new Opened(post.isErased() ? Legibility.ERASED : Legibility.GARBLED, Optional.empty());
+            return new Opened(Legibility.GARBLED, Optional.empty());
         }
         Optional<byte[]> secret = log.known(sealed.epoch());
         if (secret.isEmpty()) {
@@ -135,7 +166,7 @@ public final class ClosedSpace {
                 return new Opened(isOwed ? Legibility.AWAITING_KEY : Legibility.WITHHELD, Optional.empty());
             }
         }
-        Optional<byte[]> text = envelopes.openText(secret.get(), post.post().author(), sealed);
+        Optional<byte[]> text = envelopes.openText(secret.get(), context, sealed);
         return new Opened(text.isPresent() ? Legibility.READABLE : Legibility.GARBLED, text);
     }
 

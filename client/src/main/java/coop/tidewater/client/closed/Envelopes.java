@@ -48,15 +48,15 @@ record Envelopes(Hash network, long space) {
         }
     }
 
-    byte[] sealText(long number, KeyEpoch epoch, long author, byte[] text) {
+    byte[] sealText(long number, KeyEpoch epoch, Hash context, byte[] text) {
         return new Encoder()
                 .varint(number)
-                .bytes(Hpke.seal(epoch.recipient(), textContext(author), text).orElseThrow())
+                .bytes(Hpke.seal(epoch.recipient(), context, text).orElseThrow())
                 .toBytes();
     }
 
-    Optional<byte[]> openText(byte[] secret, long author, SealedText text) {
-        return pairOf(secret).open(textContext(author), text.ciphertext());
+    Optional<byte[]> openText(byte[] secret, Hash context, SealedText text) {
+        return pairOf(secret).open(context, text.ciphertext());
     }
 
     Group newGroup(long account, SigningKey key, List<Holder> holders) {
@@ -154,7 +154,13 @@ record Envelopes(Hash network, long space) {
         return secret;
     }
 
-    private Hash textContext(long author) {
+    /** So nobody can pass a value off as their own, or as another key's. */
+    Hash recordContext(long owner, String key) {
+        return hash(
+                "commons/closed/record/1", new Encoder().varint(owner).text(key).toBytes());
+    }
+
+    Hash textContext(long author) {
         return hash("commons/closed/text/1", new Encoder().varint(author).toBytes());
     }
 

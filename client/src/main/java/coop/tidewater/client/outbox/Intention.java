@@ -13,9 +13,11 @@ import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Change;
@@ -84,6 +86,8 @@ public record Intention(
                         post.space(), Arrays.copyOfRange(post.body(), Post.SALT_BYTES, post.body().length));
             // The ledger knows nothing of a request that was paid by a plain transfer, as all were in version 1.
             case Operation.PayRequest request -> request.transfer();
+            // Its keys and the versions that it expects tell it from another.
+            case WriteRecords sealed when sealed.turn().isPresent() -> sealed.withValues(_ -> new byte[0], 0);
             case Operation.Erase erase -> new Operation.Erase(erase.post());
             case Operation.Propose(Change.Upgrade upgrade) ->
                 new Operation.Propose(new Change.Upgrade(upgrade.version(), 0));
@@ -99,9 +103,11 @@ public record Intention(
 
     /** A request that equals a paid one may be next month's, so the old receipt must not answer it. */
     private static Retry retryOf(Operation operation) {
-        return operation instanceof Operation.PayRequest
-                ? Retry.ADDS
-                : operation.kind().retry();
+        return switch (operation) {
+            case Operation.PayRequest _ -> Retry.ADDS;
+            case WriteRecords writing when writing.fee().isEmpty() -> Retry.SETS;
+            default -> operation.kind().retry();
+        };
     }
 
     boolean isRemembered() {
@@ -147,6 +153,8 @@ public record Intention(
                         client,
                         new Query.OfEntry<>(Sorts.BALLOTS, ballot.space(), new PollKey(ballot.poll(), account)),
                         cast -> cast.choices().equals(ballot.choices()));
+            case WriteRecords writing ->
+                writing.writes().stream().allMatch(write -> holds(write, writing.space(), client));
             case Operation.Join join -> shows(client, new Query.OfAccount(account), own -> own.isIn(join.space()));
             case Operation.Leave leave -> shows(client, new Query.OfAccount(account), own -> !own.isIn(leave.space()));
             case Operation.Invite invite -> hasRole(client, invite.space(), invite.member(), Role::isInSpace);
@@ -169,6 +177,23 @@ public record Intention(
                         .join()
                         .value()
                         .isEmpty();
+    }
+
+    /** A sealed value never does, since its ciphertext differs each time. */
+    private boolean holds(RecordWrite write, long space, LedgerClient client) {
+        var query = new Query.OfEntry<>(Sorts.RECORDS, space, write.key());
+        return switch (write) {
+            case RecordWrite.Expect _ -> true;
+            case RecordWrite.Delete _ -> !shows(client, query, _ -> true);
+            case RecordWrite.Put put ->
+                shows(
+                        client,
+                        query,
+                        found -> found.owner() == account
+                                && found.isLiveAt(client.clock().newestBlockMillis())
+                                && Arrays.equals(
+                                        found.content().value(), put.content().value()));
+        };
     }
 
     private static boolean holds(Motion motion, Access access) {

@@ -63,7 +63,7 @@ class SealedPostVectorsTest {
                 .map(each -> each.getKey() + "=" + HexFormat.of().formatHex(each.getValue()))
                 .collect(Collectors.joining(" "));
         return envelopes
-                .openText(secret.get(), in.varint(), Envelopes.SealedText.decode(in))
+                .openText(secret.get(), envelopes.textContext(in.varint()), Envelopes.SealedText.decode(in))
                 .map(text -> new String(text, UTF_8) + " " + secrets + " "
                         + ask.epochs().getFirst())
                 .orElse("no text");

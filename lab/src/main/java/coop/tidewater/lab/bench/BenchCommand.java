@@ -14,10 +14,12 @@ import coop.tidewater.lab.report.Grade;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,15 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "M",
             description = "Runs three archives, and has nodes keep M MB each of blocks, posts and lines.")
     private @Nullable Integer keptMegabytes;
+
+    // Shows what a poll of 300,000, or 1,000 bookings of one slot, cost the other members; there is no gain to measure.
+    // It is off so that runs compare with earlier ones. Turn it on after a change to polls or records. Journal 852.
+    @Option(
+            names = "--beside",
+            paramLabel = "ACT",
+            description =
+                    "During the last phase but one, an assembly votes or clients race for a record: assembly or race.")
+    private Sideshow.@Nullable Act beside;
 
     private final Findings findings = new Findings();
     private volatile BooleanSupplier hasAbuseBegun = () -> false;
@@ -167,11 +178,16 @@ public final class BenchCommand implements Callable<Integer> {
             Timeline timeline = Timeline.of(plan);
             var faults = new FutureTask<>(() -> saboteur.follow(timeline, clock));
             Thread.ofPlatform().name("faults").daemon().start(faults);
+            var sideshow = new Sideshow(plan, genesis.hash(), nodes, clock, findings, output::progress);
+            var sentBeside =
+                    new FutureTask<Collection<Hash>>(() -> beside == null ? List.of() : sideshow.perform(beside));
+            Thread.ofPlatform().name("beside").daemon().start(sentBeside);
             try (ArchiveProgress watch = network.archives()
                     .map(archives -> archives.watch(genesis.hash(), nodes, clock))
                     .orElse(null)) {
                 output.progress("running for %.0f s".formatted(plan.workload().seconds()));
                 List<Performance> performances = clients.each((machine, _) -> machine.drive(clock));
+                sentBeside.get().forEach(clients.all().getFirst()::alsoAllow);
                 Saboteur.Deeds deeds = faults.get();
                 deeds.operatorsReceipts().forEach(clients.all().getFirst()::alsoHold);
                 if (watch != null) {
@@ -192,6 +208,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void requireSupported(BenchPlan plan) {
+        if (beside != null && (plan.workload().phases().size() < 2 || plan.isPrivate() || realNodes != null)) {
+            throw new WorkloadException(
+                    "--beside takes a workload of several phases, and real nodes that are not private");
+        }
         if (keptMegabytes != null && (keptMegabytes < 0 || realNodes != null)) {
             throw new WorkloadException("--keep-mb takes a size of 0 or more, and real nodes only");
         }

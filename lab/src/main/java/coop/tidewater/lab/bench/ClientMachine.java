@@ -180,6 +180,11 @@ final class ClientMachine implements AutoCloseable {
         history.sent(actionId, ClientHistory.Nature.MUST_SUCCEED, Double.NaN);
     }
 
+    /** The same for one that the rules may refuse. */
+    void alsoAllow(Hash actionId) {
+        history.sent(actionId, ClientHistory.Nature.MAY_BE_REJECTED, Double.NaN);
+    }
+
     /** What was measured, and found so far. It may be asked for while the check is under way on another thread. */
     ShareRecord unchecked(Performance performance, String why) {
         List<Map<String, Long>> abuses =

@@ -67,12 +67,10 @@ public final class BooksCheck {
         lastPosition = header.position();
     }
 
-    /** The workloads move credits only by transfers and batches. */
     private void note(BlockBody.Entry entry, long position, long timeMillis) {
         Action action = entry.action();
         long amount = 0;
-        if (action.operation() instanceof Operation.Transfer transfer
-                && entry.outcome().succeeded()
+        if (ChainCheck.paidBy(entry).orElse(null) instanceof Operation.Transfer transfer
                 && transfer.recipient() != action.signer()) {
             amount = transfer.amount();
             paid(transfer.recipient(), amount, position, timeMillis);

@@ -2,6 +2,7 @@ package coop.tidewater.lab.check;
 
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -73,9 +74,20 @@ public final class ChainCheck {
     private void place(BlockBody.Entry entry, long position) {
         Placement placement = Placement.of(position, entry.outcome());
         histories.forEach(history -> history.action(entry.action().id(), placement));
-        if (entry.outcome().succeeded() && entry.action().operation() instanceof Operation.Transfer transfer) {
-            transferred(entry.action().signer(), transfer.recipient(), transfer.amount(), position);
-        }
+        paidBy(entry)
+                .ifPresent(transfer ->
+                        transferred(entry.action().signer(), transfer.recipient(), transfer.amount(), position));
+    }
+
+    /** Beside batches, a run moves credits only in these two ways. */
+    static Optional<Operation.Transfer> paidBy(BlockBody.Entry entry) {
+        Optional<Operation.Transfer> asked = switch (entry.action().operation()) {
+            case Operation.Transfer transfer -> Optional.of(transfer);
+            case WriteRecords booking ->
+                booking.fee().map(fee -> new Operation.Transfer(fee.recipient(), fee.amount()));
+            default -> Optional.empty();
+        };
+        return asked.filter(_ -> entry.outcome().succeeded());
     }
 
     private void transferred(long payer, long recipient, long amount, long position) {

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
@@ -42,6 +43,7 @@ final class DepartureRules {
             case Operation.Vote(long account, Motion.Grant(Mandate.Monthly _)) -> account != signer;
             case Operation.ChangeClaim(long account, ClaimChange change) ->
                 account != signer || change.deed() != ClaimChange.Deed.BILL;
+            case WriteRecords asked -> asked.puts().isEmpty();
             case Operation.Transfer _,
                     Operation.PayRequest _,
                     Operation.PayFrom _,

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SetCreditLimit;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
@@ -91,6 +92,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         ofVote(
                                 seating.slate().treasury(),
                                 new Motion.Appoint(seating.slate().board())));
+            case WriteRecords asked -> ofWriting(signer, asked);
             case Operation.InPolls voting -> PollTouches.of(signer, voting);
             case Operation.AdoptBylaws asked -> all(PollTouches.of(asked), ofPending(asked.treasury()));
             case Operation.NameReader named -> List.of(at(Sorts.READERS, signer, named.reader()));
@@ -108,6 +110,17 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.AddKey _, Operation.RotateKey _ -> ofPending(signer).toList();
             case Operation.DismissSteward _, Operation.SetFrozen _, Operation.OfFederation _ -> List.of();
         };
+    }
+
+    private List<Touch> ofWriting(long signer, WriteRecords asked) {
+        long space = asked.space();
+        var touches = new ArrayList<>(List.of(at(Sorts.LAST_VERSION, space, true)));
+        asked.writes().forEach(write -> touches.add(at(Sorts.RECORDS, space, write.key())));
+        asked.puts().forEach(put -> touches.add(from(Sorts.RECORDS, space, put::folder, RecordRules.SWEPT)));
+        if (!rolesOf(signer).settle(space)) {
+            touches.add(moreRoles(signer));
+        }
+        return touches;
     }
 
     private Stream<Touch> ofOpening(long signer) {

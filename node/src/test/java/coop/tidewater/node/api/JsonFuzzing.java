@@ -20,6 +20,7 @@ public final class JsonFuzzing {
                         "/v1/receipts/" + Hash.ZERO,
                         "/v1/spaces/0/ballots?poll=1&from=1-95",
                         "/v1/spaces/0/voters?roll=0&limit=2",
+                        "/v1/spaces/0/records?from=hall/%C3%A9",
                         "/v1/blocks?from=1")
                 .map(text -> text.getBytes(UTF_8));
     }

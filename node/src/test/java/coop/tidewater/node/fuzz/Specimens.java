@@ -103,6 +103,7 @@ final class Specimens {
             new Query.OfEntries<>(Sorts.ACCOUNTS, 0, 0L, 9),
             new Query.OfEntry<>(Sorts.POLLS, 0, 1L),
             new Query.OfEntries<>(Sorts.BALLOTS, 0, new PollKey(1, 0), 9),
+            new Query.OfEntries<>(Sorts.RECORDS, 0, "hall/", 9),
             new Query.OfGovernance());
 
     private static final EpochChange EPOCH_CHANGE = Decoder.whole(hex(VECTORS.get("epochChange")), EpochChange::decode);

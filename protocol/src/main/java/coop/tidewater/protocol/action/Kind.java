@@ -59,7 +59,8 @@ public record Kind(int tag, Function<Decoder, Operation> fields, Funding funding
         POST,
         PROPOSAL,
         ROLL,
-        POLL
+        POLL,
+        VERSION
     }
 
     /** A class of its own, since the kinds cannot be made until this one is ready. */

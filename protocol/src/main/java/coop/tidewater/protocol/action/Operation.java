@@ -91,7 +91,8 @@ public sealed interface Operation
 
     sealed interface OfMembership extends Operation permits Depart {}
 
-    sealed interface InSpace extends Operation permits InPolls, Invite, Join, Leave, Expel, SetRole, Publish {
+    sealed interface InSpace extends Operation
+            permits InPolls, WriteRecords, Invite, Join, Leave, Expel, SetRole, Publish {
         long space();
 
         @Override
@@ -175,6 +176,7 @@ public sealed interface Operation
                 SeatBoard.KIND,
                 ClearPoll.KIND,
                 AdoptBylaws.KIND,
+                WriteRecords.KIND,
                 Collect.FOR_A_MONTH,
                 LegacyAttest.KIND,
                 Attest.KIND,

@@ -88,6 +88,8 @@ public enum Verdict {
     NO_BYLAWS(89, "no bylaws of that treasury let that roll elect its officers"),
     NOT_ELECTED(90, "the election is open, lost or over 14 days old, or a board has been seated since it was called"),
     STILL_KEPT(91, "only its maker can clear it: a roll once nothing uses it, and a poll 400 days after it has closed"),
+    VERSION_DIFFERS(92, "a record has another version than the one that was expected"),
+    NOT_THE_OWNER(93, "only its owner may replace a record, and only they or a moderator delete it"),
     NO_SUCH_CLAIM(100, "there is no such open claim"),
     CLAIM_EXISTS(101, "there is a claim of that name between the two already"),
     BEYOND_CLAIM(102, "that is more than is left of the claim"),

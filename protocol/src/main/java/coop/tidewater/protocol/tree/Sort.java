@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.tree;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.wire.Decoder;
@@ -18,6 +19,11 @@ public record Sort<K, V>(int tag, Owner.Kind ownerKind, Format<K> keys, Format<V
     public record Format<T>(Function<Decoder, T> decode, BiConsumer<T, Encoder> encode) {
         /** A count of bytes and then those, the highest first, so that numbers sort as their bytes do. */
         public static final Format<Long> NUMBER = new Format<>(Format::decodeNumber, Format::encodeNumber);
+        /** Without its length, so that texts with one beginning lie together. It takes all the bytes that are left. */
+        public static final Format<String> TEXT = new Format<>(
+                in -> new Decoder(new Encoder().bytes(in.raw(in.remaining())).toBytes()).text(TreePage.MAX_KEY_BYTES),
+                (text, out) -> out.raw(text.getBytes(UTF_8)));
+
         /** For entries that only are there. */
         public static final Format<Boolean> NOTHING = new Format<>(_ -> true, (_, _) -> {});
 

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.poll.RollPage;
+import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Owner;
@@ -111,6 +112,14 @@ public final class Sorts {
     public static final Sort<Boolean, Constitution> CONSTITUTION = new Sort<>(
             70, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(Constitution::decode, Constitution::encode));
 
+    /** One entry: the last version that the space's records were given. */
+    public static final Sort<Boolean, Long> LAST_VERSION =
+            new Sort<>(72, Owner.Kind.SPACE, Format.NOTHING, Format.NUMBER);
+
+    /** Those that have expired are among them, until they are deleted. */
+    public static final Sort<String, SpaceRecord> RECORDS =
+            new Sort<>(73, Owner.Kind.SPACE, Format.TEXT, new Format<>(SpaceRecord::decode, SpaceRecord::encode));
+
     /** A co-op's. */
     public static final Sort<Long, Boolean> ACCOUNTS = new Sort<>(24, Owner.Kind.COOP, Format.NUMBER, Format.NOTHING);
 
@@ -139,6 +148,8 @@ public final class Sorts {
             VOTERS,
             BALLOTS,
             CONSTITUTION,
+            LAST_VERSION,
+            RECORDS,
             ACCOUNTS);
 
     private Sorts() {}

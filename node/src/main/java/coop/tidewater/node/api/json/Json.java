@@ -130,12 +130,13 @@ public final class Json {
     }
 
     private static ObjectNode of(Query<?> query, Answer answer) {
+        long timeMillis = answer.anchor().header().timeMillis();
         return object().set(
                         "value",
                         answer.open(query)
                                 .map(value -> JsonPolls.of(query, value)
-                                        .orElseGet(() -> JsonRecords.asOf(
-                                                value, answer.anchor().header().timeMillis())))
+                                        .or(() -> JsonSpaceRecords.of(query, value, timeMillis))
+                                        .orElseGet(() -> JsonRecords.asOf(value, timeMillis)))
                                 .orElse(null))
                 .put("position", answer.position())
                 .set("block", of(answer.anchor().header()))

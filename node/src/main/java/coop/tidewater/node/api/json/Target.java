@@ -1,6 +1,7 @@
 package coop.tidewater.node.api.json;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.node.api.read.OpenBlock;
@@ -11,6 +12,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
@@ -70,6 +72,13 @@ public final class Target {
         return text("from").isEmpty() ? 0 : account(text("from"));
     }
 
+    private String firstKey() {
+        require(
+                text("from").getBytes(UTF_8).length <= RecordWrite.MAX_KEY_BYTES,
+                "a record's key has at most 100 bytes");
+        return text("from");
+    }
+
     private long required(String name) {
         require(!text(name).isEmpty(), "say which, with ?" + name + "=NUMBER");
         return number(text(name));
@@ -126,6 +135,7 @@ public final class Target {
                     case "spaces/*/members" -> list(Sorts.MEMBERS, number(name));
                     case "spaces/*/moderators" -> list(Sorts.MODERATORS, number(name));
                     case "spaces/*/listings" -> list(Sorts.LISTINGS, number(name));
+                    case "spaces/*/records" -> list(Sorts.RECORDS, number(name), firstKey());
                     case "accounts/*/tenants" -> list(Sorts.TENANTS, account(name));
                     case "accounts/*/accepted-tenants" -> list(Sorts.ACCEPTED_TENANTS, account(name));
                     case "spaces/*/rolls" -> list(Sorts.ROLLS, number(name));
