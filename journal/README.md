@@ -615,6 +615,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [storage-23](storage-23-statements-after-a-gap.md) After a vote to release, most members got no statement of the next period
 - [thin-1](thin-1-a-long-page-holds-up-a-connection.md) On a thin uplink, a long page of posts held up all other answers on its connection
 - [780](780-three-hundred-real-nodes-again.md) Three hundred real nodes again
+- [880](880-three-hundred-real-nodes-after-quick-returns.md) Three hundred real nodes, after the work on returns
 - [781](781-collectors-of-shares.md) Collectors of shares
 - [782](782-hedging-in-turn.md) Hedging in turn
 - [783](783-arrears-for-a-stopped-network.md) Arrears for the months in which version 1 stood still
