@@ -10,6 +10,7 @@ import coop.tidewater.node.api.request.Limits;
 import coop.tidewater.node.api.request.Terms;
 import coop.tidewater.node.api.request.Ticket;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -175,18 +176,28 @@ public final class Reads {
     /** For an action that can no longer take a position: its receipt, or else the proof of that. */
     public Optional<Response> finalWordOn(Action action) {
         // The account is read first: if this action is what used the number, its receipt is then sure to be there.
-        var closed = new Response.Closed(ledger.read(new Query.OfNumber(action.signer(), action.number())));
+        if (!hasUsedNumber(ledger.standing(action))) {
+            Response.Closed closed = proofOn(action);
+            Standing proved = closed.standingOf(action);
+            if (!hasUsedNumber(proved)) {
+                return proved == Standing.EXPIRED ? Optional.of(closed) : Optional.empty();
+            }
+        }
         boolean isFillingIn = ledger.isFillingIn();
-        return switch (closed.standingOf(action)) {
-            case NUMBER_USED, NUMBER_RETIRED ->
-                receipt(action.id())
-                        .or(() -> Optional.of(
-                                ledger.mayHaveSkipped(action, oldBlocks)
-                                        ? byNumber(action, closed, isFillingIn)
-                                        : closed));
-            case EXPIRED -> Optional.of(closed);
-            case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> Optional.empty();
-        };
+        // In a storm of retries most requests end here, and the proof would cost twice what the receipt does.
+        return receipt(action.id())
+                .or(() -> Optional.of(
+                        ledger.mayHaveSkipped(action, oldBlocks)
+                                ? byNumber(action, proofOn(action), isFillingIn)
+                                : proofOn(action)));
+    }
+
+    private static boolean hasUsedNumber(Standing standing) {
+        return standing == Standing.NUMBER_USED || standing == Standing.NUMBER_RETIRED;
+    }
+
+    private Response.Closed proofOn(Action action) {
+        return new Response.Closed(ledger.read(new Query.OfNumber(action.signer(), action.number())));
     }
 
     /**
