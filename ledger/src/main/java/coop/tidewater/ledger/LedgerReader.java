@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedPosts;
@@ -172,6 +173,12 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
     public Optional<Space> space(long number) {
         LoadedState held = holder.loaded();
         return held == null ? Optional.empty() : held.state().certifiedSpace(number);
+    }
+
+    /** Of its present state, which a snapshot may replace. */
+    public KeyBook keys() {
+        LoadedState held = holder.loaded();
+        return held == null ? KeyBook.NONE : held.state().keys();
     }
 
     /** As certified; empty above the highest id. */

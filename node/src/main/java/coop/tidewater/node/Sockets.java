@@ -62,6 +62,7 @@ final class Sockets implements Connections {
         Executor intake = task -> (host.admission().coops().isEmpty() ? prompt : patient).execute(task);
         Mesh mesh = node.keep(
                 new Mesh(config, opened.keys().nodeKey(), ledger.lineage().newest(), opened.addresses()::of, loop));
+        mesh.fillKeysFrom(ledger::keys);
         links.complete(mesh);
         var budget = ApiBudget.of(
                 config.uplinkBytesPerSecond(),

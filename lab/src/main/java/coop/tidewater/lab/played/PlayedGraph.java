@@ -1,5 +1,8 @@
 package coop.tidewater.lab.played;
 
+import java.util.function.Supplier;
+import coop.tidewater.replica.dag.KeyOmission;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.Admission;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.OrderedRound;
@@ -47,6 +50,7 @@ final class PlayedGraph {
     private final Roster roster;
     private final boolean wide;
     private final Consumer<OrderedRound> ordered;
+    private final Supplier<KeyBook> keys;
     private final Hashgraph graph;
     /** By creator, the newest first. */
     private final List<Deque<Made>> recent;
@@ -54,16 +58,18 @@ final class PlayedGraph {
     /** As among real nodes, a round outlasts the longest journey. */
     private final long roundMillis;
 
+    private volatile long realHeight = -1;
     private long begunRound = -1;
     private long begunMillis = Long.MIN_VALUE / 2;
 
     /** By creator, the ticket that is being signed for it. */
     private final Map<Integer, NextTicket> tickets = new HashMap<>();
 
-    PlayedGraph(Hash network, Roster roster, boolean wide, Consumer<OrderedRound> ordered) {
+    PlayedGraph(Hash network, Roster roster, boolean wide, Supplier<KeyBook> keys, Consumer<OrderedRound> ordered) {
         this.network = network;
         this.roster = roster;
         this.wide = wide;
+        this.keys = keys;
         this.ordered = ordered;
         roundMillis = Math.max(Pace.usualEventMillis(roster.size()), journeyMillis(0, Sites.COUNT - 1));
         graph = new Hashgraph(roster.size(), Rules.standard(roster.size()));
@@ -116,10 +122,12 @@ final class PlayedGraph {
                 ticketOf(node, round),
                 node.unload(EventLimits.maxPayloadBytes(roster.size())),
                 hash -> node.keys.nodeKey().sign(hash.bytes()));
+        KeyOmission omission = KeyOmission.of(keys.get(), realHeight);
+        CompactEvent pushed = omission.suits(realHeight) ? omission.appliedTo(event, network) : CompactEvent.bare(event);
         if (checked.isEmpty()) {
-            node.send(CompactEvent.bare(event));
+            node.send(pushed);
         } else {
-            node.send(CompactEvent.bare(event), Vouch.of(roster.epoch(), checked));
+            node.send(pushed, Vouch.of(roster.epoch(), checked));
         }
         add(event, nowMillis);
     }
@@ -163,6 +171,11 @@ final class PlayedGraph {
         if (event != null && want.kind() != EventRequest.Kind.OTHER_THAN) {
             node.send(want.isExact() ? CompactEvent.whole(event) : CompactEvent.bare(event));
         }
+    }
+
+    /** Any thread may call this. */
+    void realNodeHasCertified(long height) {
+        realHeight = height;
     }
 
     void certifiedThrough(long round) {

@@ -83,12 +83,13 @@ public final class PlayedNodes implements AutoCloseable {
         workers = List.of(gossipThread, signer, applier);
 
         var chain = new PlayedChain(ledger, nodes, wide, applier, signer, this::certified);
-        graph = new PlayedGraph(genesis.hash(), roster, wide, chain::ordered);
+        graph = new PlayedGraph(genesis.hash(), roster, wide, ledger::keys, chain::ordered);
         gossip = new PlayedGossip(nodes, graph, ledger, random);
         for (NodeConfig config : configs) {
             NodeKeys keys = NodeKeys.read(config.keyFile());
             var pair = new Roster(roster.epoch(), List.of(roster.seat(REAL_NODE), roster.seat(config.id())));
             var link = new Mesh(config, keys.nodeKey(), Committee.first(genesis.hash(), pair), new Ear(nodes.size()));
+            link.fillKeysFrom(ledger::keys);
             nodes.add(new PlayedNode(config.id(), keys, link, roster.size()));
         }
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -155,6 +156,9 @@ public final class PlayedNodes implements AutoCloseable {
 
         @Override
         public void received(int peer, Message message, Runnable handled) {
+            if (message instanceof Message.Share share) {
+                graph.realNodeHasCertified(share.certifiedHeight());
+            }
             if (!isNews(message)) {
                 handled.run();
                 return;

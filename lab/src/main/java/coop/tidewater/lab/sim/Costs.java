@@ -20,6 +20,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     /** The links' thread too. */
     static final double EVENT_SIGNATURE = 27;
 
+    /** The links' thread, to put one action's key back. */
+    static final double KEY_LOOKUP = 0.2;
+
     /** The replica's thread, for each turn. */
     static final double TICK = 40;
 

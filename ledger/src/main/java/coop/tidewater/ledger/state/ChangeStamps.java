@@ -63,14 +63,17 @@ public final class ChangeStamps {
         }
     }
 
-    void note(long number, Decoder before, Decoder after) {
+    /** Gives how many of its first bytes are as before. */
+    int note(long number, Decoder before, Decoder after) {
+        int sameBytes = before.commonPrefix(after);
         int lengths = cells.getInt(number, LENGTHS);
         int front = follow(
-                number, FRONT_SINCE, lengths >>> Short.SIZE, Math.min(MAX_END_BYTES, before.commonPrefix(after)));
+                number, FRONT_SINCE, lengths >>> Short.SIZE, Math.min(MAX_END_BYTES, sameBytes));
         int back = follow(
                 number, BACK_SINCE, lengths & MAX_END_BYTES, Math.min(MAX_END_BYTES, before.commonSuffix(after)));
         cells.setInt(number, LENGTHS, front << Short.SIZE | back);
         cells.setInt(number, WHOLE_SINCE, time);
+        return sameBytes;
     }
 
     private int follow(long number, int since, int steadyBytes, int sameBytes) {

@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import java.util.Arrays;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -247,6 +250,54 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         } catch (IndexOutOfBoundsException torn) {
             return Optional.empty();
         }
+    }
+
+    /** Of an account that exists. While a block is being shown to readers, it is the key from before or after that. */
+    byte @Nullable [] certifiedKeyWithoutLock(long account) {
+        while (true) {
+            List<OldRecords> logs = undoLogs;
+            byte[] key = readKeyRacily(account);
+            VarHandle.loadLoadFence();
+            if (logs.getLast().equals(undoLogs.getLast())) {
+                return keptKeyOr(key, account, logs);
+            }
+        }
+    }
+
+    private byte @Nullable [] readKeyRacily(long account) {
+        try {
+            return cells.keyOf(account);
+        } catch (IndexOutOfBoundsException torn) {
+            return null;
+        }
+    }
+
+    private static byte @Nullable [] keptKeyOr(byte @Nullable [] inItsCell, long account, List<OldRecords> logs) {
+        for (OldRecords log : logs) {
+            byte[] kept = log.keys().isEmpty() ? null : log.keys().get(account);
+            if (kept != null) {
+                return kept;
+            }
+        }
+        return inItsCell;
+    }
+
+    void prefetchKeys(long[] accounts) {
+        cells.prefetchKeys(accounts);
+    }
+
+    /** For the writer: each account whose key the oldest uncertified block has replaced, with the old key. */
+    void forEachKeyReplacedByOldest(BiConsumer<Long, byte[]> action) {
+        List<OldRecords> logs = undoLogs;
+        logs.getFirst().keys().forEach((account, before) -> {
+            if (!Arrays.equals(before, keptKeyOr(cells.keyOf(account), account, logs.subList(1, logs.size())))) {
+                action.accept(account, before);
+            }
+        });
+    }
+
+    long certifiedCount() {
+        return certifiedCount;
     }
 
     /** For a reader, who must not change it. */

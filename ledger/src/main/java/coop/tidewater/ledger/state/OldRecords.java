@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.state;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.lang.invoke.VarHandle;
@@ -15,6 +17,9 @@ final class OldRecords {
 
     /** Where each begins, and then where the last ends. */
     private volatile int[] starts;
+
+    /** Of the few accounts whose keys the block may have overwritten. A reader of keys need search no more. */
+    private final Map<Long, byte[]> keys = new ConcurrentHashMap<>();
 
     private int size;
 
@@ -50,6 +55,16 @@ final class OldRecords {
         places.add(number, size);
         VarHandle.storeStoreFence();
         return size++;
+    }
+
+    /** Whoever sees the key overwritten after this also finds the copy. */
+    void keepKey(long account, RecordCells cells) {
+        keys.computeIfAbsent(account, cells::keyOf);
+        VarHandle.storeStoreFence();
+    }
+
+    Map<Long, byte[]> keys() {
+        return keys;
     }
 
     Decoder at(int place) {

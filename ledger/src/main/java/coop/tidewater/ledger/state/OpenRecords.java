@@ -172,7 +172,10 @@ final class OpenRecords<T extends StateRecord> {
         ((StateRecord) Objects.requireNonNull(decoded[place])).encode(encoded);
         int length = encoded.size() - start;
         if (number < cells.size()) {
-            stamps.note(number, newestBytesOf(place), new Decoder(encoded.buffer(), start, length));
+            int sameBytes = stamps.note(number, newestBytesOf(place), new Decoder(encoded.buffer(), start, length));
+            if (cells.disturbsKey(number, length, sameBytes)) {
+                old.keepKey(number, cells);
+            }
         } else {
             stamps.grow(number + 1);
         }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.Cells;
@@ -61,6 +62,28 @@ public final class RecordCells {
         var record = new byte[length(number)];
         read(number, record, 0, record.length);
         return record;
+    }
+
+    /** An account's first key, with which its record begins. */
+    byte[] keyOf(long number) {
+        var key = new byte[PublicKey.BYTES];
+        if (fits(length(number))) {
+            cells.read(number, Integer.BYTES, key, 0, key.length);
+        } else {
+            int inTails = Math.min(key.length, cells.getInt(number, FRONT_LENGTH));
+            readTails(number, key, 0, inTails);
+            cells.read(number, MIDDLE, key, inTails, key.length - inTails);
+        }
+        return key;
+    }
+
+    /** Whether a record of that length, with so many first bytes as before, may change or move what {@link #keyOf} reads. */
+    boolean disturbsKey(long number, int length, int sameBytes) {
+        return holdsAccounts && (sameBytes < PublicKey.BYTES || !fits(length) || !fits(length(number)));
+    }
+
+    void prefetchKeys(long[] numbers) {
+        cells.prefetchBeginnings(numbers);
     }
 
     void appendTo(Encoder out, long number) {

@@ -73,13 +73,22 @@ public final class Cells {
 
     /** Pulls the first so many of these into the processor's cache. In a loop that does nothing else, many misses are under way at once. */
     public void prefetch(long[] cells, int count) {
+        prefetch(cells, count, widthBytes > CACHE_LINE_BYTES);
+    }
+
+    /** Likewise, only the first line of each. */
+    public void prefetchBeginnings(long[] cells) {
+        prefetch(cells, cells.length, false);
+    }
+
+    private void prefetch(long[] cells, int count, boolean withFurtherLines) {
         ByteBuffer[] all = chunks;
         int sum = 0;
         for (int i = 0; i < count; i++) {
             ByteBuffer chunk = all[(int) (cells[i] >>> chunkBits)];
             int place = placeOf(cells[i]);
             sum += chunk.get(place);
-            if (widthBytes > CACHE_LINE_BYTES) {
+            if (withFurtherLines) {
                 sum += chunk.get(place + CACHE_LINE_BYTES) + chunk.get(place + widthBytes - 1);
             }
         }

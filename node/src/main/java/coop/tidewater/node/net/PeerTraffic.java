@@ -18,6 +18,7 @@ public final class PeerTraffic extends ChannelDuplexHandler {
     public final LongAdder linksRefused = new LongAdder();
     public final LongAdder linksOverflowed = new LongAdder();
     public final LongAdder malformedMessages = new LongAdder();
+    public final LongAdder unknownKeys = new LongAdder();
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {

@@ -1,5 +1,9 @@
 package coop.tidewater.node.fuzz;
 
+import java.util.Optional;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.protocol.event.UnknownKeyException;
+import coop.tidewater.node.ZeroKeys;
 import static coop.tidewater.node.fuzz.Specimens.GENESIS;
 import static coop.tidewater.node.fuzz.Specimens.NETWORK;
 import static coop.tidewater.node.fuzz.Specimens.bytesOf;
@@ -66,6 +70,9 @@ import java.util.stream.Stream;
 enum FuzzTarget {
     PEER_HELLO(HelloFuzzing::seeds, HelloFuzzing::read),
     PEER_MESSAGE(Specimens::messages, FuzzTarget::message),
+    KEYLESS_EVENT(
+            () -> Stream.of(bytesOf(ZeroKeys.BOOK.event(NETWORK, 1, 0)::encodeInTheSameEpoch)),
+            FuzzTarget::keylessEvent),
     EVENT(
             () -> Specimens.events().stream().map(event -> bytesOf(event::encode)),
             input -> canonical(input, in -> Event.decode(in, NETWORK), Event::encode)),
@@ -136,6 +143,28 @@ enum FuzzTarget {
         var in = new Decoder(vector);
         in.skip(1);
         return Stream.generate(() -> KeyNote.decode(in).bytes()).limit(4);
+    }
+
+    /** It is passed on with its keys, and must then be the same event. */
+    private static void keylessEvent(byte[] input) {
+        Message message;
+        try {
+            message = Decoder.whole(
+                    input, in -> Message.decode(in, NETWORK, Optional.of(EpochId.first(NETWORK)), ZeroKeys.BOOK));
+        } catch (UnknownKeyException dropped) {
+            throw new MalformedException("a link drops it");
+        }
+        if (message instanceof CompactEvent event && !passedOn(event).ref().equals(event.ref())) {
+            throw new AssertionError("an event is another with its keys");
+        }
+    }
+
+    private static CompactEvent passedOn(CompactEvent event) {
+        try {
+            return (CompactEvent) Decoder.whole(bytesOf(event::encode), in -> Message.decode(in, NETWORK));
+        } catch (MalformedException e) {
+            throw new AssertionError("an event was accepted that cannot be passed on", e);
+        }
     }
 
     /** A message is neither signed nor hashed as it is sent, so it may have several spellings. A node's own must be stable. */

@@ -19,7 +19,7 @@ public final class Payload {
     private final int count;
     private final Hash hash;
 
-    private Payload(byte[] bytes, int count) {
+    Payload(byte[] bytes, int count) {
         this.bytes = bytes;
         this.count = count;
         this.hash = treeOver(bytes).root();

@@ -8,8 +8,8 @@ import java.util.Optional;
 
 /** Finds the text in an item that has the shape of a whole post. It judges nothing else of it, and copies nothing of other items. */
 final class PostItem {
-    private static final int VERSION = 1;
-    private static final int NETWORK_TAG_BYTES = 4;
+    static final int VERSION = 1;
+    static final int NETWORK_TAG_BYTES = 4;
     private static final int KEY_BYTES = 32;
     private static final int PUBLISH = 9;
     private static final int PUBLISH_SEALED = 82;

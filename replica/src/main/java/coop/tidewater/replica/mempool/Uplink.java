@@ -131,6 +131,6 @@ public final class Uplink {
     }
 
     private double perSecond(double share) {
-        return share * (double) link.configuredBytesPerSecond() / listeners;
+        return share * (double) link.configuredBytesPerSecond() / listeners / sendQueue.wireBytesPerPayloadByte();
     }
 }

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.peers;
 
+import coop.tidewater.replica.wire.CompactEvent;
+import java.util.function.IntPredicate;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
@@ -50,6 +52,8 @@ public final class SendQueue {
     private final LinkEstimate link;
     private final Rate urgentBytes = new Rate();
     private final Rate clientBytes = new Rate();
+    private final Rate pushedPayloadBytes = new Rate();
+    private final Rate omittedBytes = new Rate();
     private final TokenBucket spareBytes = new TokenBucket();
     private final List<LaneQueue> queues =
             Stream.generate(LaneQueue::new).limit(Lane.values().length).toList();
@@ -58,6 +62,9 @@ public final class SendQueue {
     private List<Message> pushed = List.of();
 
     private int[] unpushed = {};
+    private IntPredicate knowsKeys = _ -> true;
+    private double meanPushedBytes;
+    private double wireBytesPerPayloadByte = 1;
     private long pushes;
 
     /** When the link will have sent the pushes that it has been given. */
@@ -79,7 +86,7 @@ public final class SendQueue {
     }
 
     void broadcast(int[] peers, Message message) {
-        urgentBytes.add(clock.nowMillis(), peers.length * message.sizeBytes());
+        urgentBytes.add(clock.nowMillis(), peers.length * message.wireBytes());
         effects.broadcast(peers, message);
     }
 
@@ -87,13 +94,36 @@ public final class SendQueue {
      * An event takes tens or hundreds of milliseconds to upload, and TCP paces each connection only by itself. So beyond a first burst,
      * peers get it as the link falls free. Or the link's queue would overflow, and a share or a repair would wait behind all the
      * copies. The next event ends that wait.
+     *
+     * @param keyKnowers the others get an event with the keys that it omits
      */
-    public void push(int[] prompt, int[] later, List<Message> messages) {
+    public void push(int[] prompt, int[] later, List<Message> messages, IntPredicate keyKnowers) {
         pushTo(unpushed.length);
         pushes++;
         pushed = messages;
         unpushed = IntStream.concat(Arrays.stream(prompt), Arrays.stream(later)).toArray();
+        knowsKeys = keyKnowers;
+        weighPush();
         pushTo((int) Math.min(prompt.length, 1 + PUSH_BURST_MILLIS / millisPerCopy()));
+    }
+
+    private void weighPush() {
+        long keyKnowers = Arrays.stream(unpushed).filter(knowsKeys).count();
+        meanPushedBytes = 0;
+        for (Message message : pushed) {
+            long omitted = keyKnowers * (message.sizeBytes() - message.wireBytes());
+            meanPushedBytes += (double) message.sizeBytes() - (double) omitted / Math.max(1, unpushed.length);
+            if (message instanceof CompactEvent event) {
+                pushedPayloadBytes.add(clock.nowMillis(), (long) unpushed.length * event.payload().sizeBytes());
+                omittedBytes.add(clock.nowMillis(), omitted);
+            }
+        }
+        wireBytesPerPayloadByte = 1 - omittedBytes.perSecond(clock.nowMillis()) / (1 + pushedPayloadBytes.perSecond(clock.nowMillis()));
+    }
+
+    /** What a byte of this node's payloads has lately taken of the link, for each peer. */
+    public double wireBytesPerPayloadByte() {
+        return wireBytesPerPayloadByte;
     }
 
     /** How many of its own events this node has sent. */
@@ -105,14 +135,23 @@ public final class SendQueue {
         int[] peers = Arrays.copyOf(unpushed, Math.min(peerCount, unpushed.length));
         unpushed = Arrays.copyOfRange(unpushed, peers.length, unpushed.length);
         if (peers.length > 0) {
-            pushed.forEach(message -> broadcast(peers, message));
+            pushed.forEach(message -> pushEachItsForm(peers, message));
             pushedUntilMillis =
                     Math.max(pushedUntilMillis, (double) clock.nowMillis()) + peers.length * millisPerCopy();
         }
     }
 
+    private void pushEachItsForm(int[] peers, Message message) {
+        if (message instanceof CompactEvent event && event.omitsKeys() && !Arrays.stream(peers).allMatch(knowsKeys)) {
+            broadcast(Arrays.stream(peers).filter(knowsKeys).toArray(), event);
+            broadcast(Arrays.stream(peers).filter(knowsKeys.negate()).toArray(), event.withKeys());
+        } else {
+            broadcast(peers, message);
+        }
+    }
+
     private double millisPerCopy() {
-        return 1000.0 * pushed.stream().mapToLong(Message::sizeBytes).sum() / link.configuredBytesPerSecond();
+        return 1000.0 * meanPushedBytes / link.configuredBytesPerSecond();
     }
 
     /** Answers to clients share the link, though they do not pass through here. */

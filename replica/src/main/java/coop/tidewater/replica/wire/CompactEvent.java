@@ -1,5 +1,7 @@
 package coop.tidewater.replica.wire;
 
+import coop.tidewater.protocol.event.KeylessPayload;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.Hash;
@@ -43,6 +45,12 @@ public final class CompactEvent implements Message {
     /** Set, if at all, before this is handed to the replica's thread. */
     private @Nullable PublicKey checkedKey;
 
+    /** Of one that is about to be pushed. */
+    private @Nullable KeylessPayload keyless;
+
+    /** By leaving out keys, on its way here or from here. */
+    private int savedBytes;
+
     private CompactEvent(
             EventRef ref,
             SignedHeader signed,
@@ -72,6 +80,29 @@ public final class CompactEvent implements Message {
         long[] slots = Event.slotsOf(event.parents());
         Hash fingerprint = isWhole ? Hash.ZERO : Event.fingerprintOf(event.parents());
         return new CompactEvent(event.ref(), event.signedHeader(), slots, fingerprint, event.payload(), isWhole, event);
+    }
+
+    /** A bare event goes so after another of its epoch, if that is shorter. */
+    public CompactEvent travellingAs(KeylessPayload shorter) {
+        if (shorter.sizeBytes() >= payload.sizeBytes()) {
+            return this;
+        }
+        CompactEvent copy = copy();
+        copy.keyless = shorter;
+        copy.savedBytes = payload.sizeBytes() - shorter.sizeBytes();
+        return copy;
+    }
+
+    public boolean omitsKeys() {
+        return keyless != null;
+    }
+
+    public CompactEvent withKeys() {
+        return omitsKeys() ? copy() : this;
+    }
+
+    private CompactEvent copy() {
+        return new CompactEvent(ref, signed, parentSlots, fingerprint, payload, isWhole, event);
     }
 
     /** Spares the replica's one thread the check that it would make of each signature, if its key here is the creator's. */
@@ -124,6 +155,11 @@ public final class CompactEvent implements Message {
     @Override
     public long sizeBytes() {
         return sizeBytes(parentSlots.length, payload, isWhole);
+    }
+
+    @Override
+    public long wireBytes() {
+        return sizeBytes() - savedBytes;
     }
 
     private static long sizeBytes(long parents, Payload payload, boolean isWhole) {
@@ -181,18 +217,22 @@ public final class CompactEvent implements Message {
         return true;
     }
 
-    /** For a link whose last event was of the same epoch. A bare event then leaves that out. */
+    /** For a link whose last event was of the same epoch. A bare event then leaves that out, and perhaps keys. */
     public void encodeInTheSameEpoch(Encoder out) {
         MessageCodec.encodeInTheSameEpoch(this, out);
     }
 
     /** All but the epoch. */
-    void encodeFields(Encoder out) {
+    void encodeFields(Encoder out, boolean mayOmitKeys) {
         EventHeader header = signed.header();
         header.slot().encode(out);
         DrawTicket.encodeOptional(header.ticket(), out.varint(header.timeMillis()));
         signed.signature().encode(out);
-        payload.encode(out);
+        if (mayOmitKeys && keyless != null) {
+            keyless.encode(out);
+        } else {
+            payload.encode(out);
+        }
         SlotCodec.encode(parentSlots, ref.round(), out);
         Event whole = wholeEvent();
         if (whole == null) {
@@ -202,12 +242,15 @@ public final class CompactEvent implements Message {
         }
     }
 
-    static CompactEvent decode(Decoder in, Hash network, EpochId epoch, boolean isWhole) {
+    /** @param keys only if its payload leaves some out */
+    static CompactEvent decode(Decoder in, Hash network, EpochId epoch, boolean isWhole, @Nullable KeyBook keys) {
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
         Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);
         Signature signature = Signature.decode(in);
-        Payload payload = Payload.decode(in);
+        int payloadAt = in.position();
+        Payload payload = keys == null ? Payload.decode(in) : KeylessPayload.restore(in, network, keys);
+        int savedBytes = Math.max(0, payload.sizeBytes() - (in.position() - payloadAt));
         long[] slots = selfParentFirst(SlotCodec.decode(in, slot.round()), slot.creator());
         if (isWhole) {
             List<EventRef> parents = Arrays.stream(slots)
@@ -218,7 +261,9 @@ public final class CompactEvent implements Message {
         Hash fingerprint = Hash.decode(in);
         var header = new EventHeader(epoch, slot, Event.hashOf(slots, fingerprint), timeMillis, ticket, payload.hash());
         var ref = new EventRef(slot, header.hash(network));
-        return new CompactEvent(ref, new SignedHeader(header, signature), slots, fingerprint, payload, false, null);
+        var bare = new CompactEvent(ref, new SignedHeader(header, signature), slots, fingerprint, payload, false, null);
+        bare.savedBytes = savedBytes;
+        return bare;
     }
 
     private static long[] selfParentFirst(long[] byCreator, int creator) {

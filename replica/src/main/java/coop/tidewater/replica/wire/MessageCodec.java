@@ -1,5 +1,6 @@
 package coop.tidewater.replica.wire;
 
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -41,6 +42,7 @@ final class MessageCodec {
     private static final int REFERRALS = 17;
     private static final int REFERRED_PULL = 18;
     private static final int SAME_EPOCH_EVENT = 19;
+    private static final int KEYLESS_EVENT = 40;
     private static final int QUESTION = 36;
     private static final int ANSWER = 37;
     private static final int ASK_OFFER = 20;
@@ -64,7 +66,7 @@ final class MessageCodec {
         switch (message) {
             case CompactEvent event -> {
                 event.epochId().encode(out.octet(event.wholeEvent() == null ? BARE_EVENT : WHOLE_EVENT));
-                event.encodeFields(out);
+                event.encodeFields(out, false);
             }
             case Vouch vouch -> vouch.encodeFields(out.octet(VOUCH));
             case Message.ForkAlert alert -> alert.proof().encode(out.octet(FORK_ALERT));
@@ -145,23 +147,23 @@ final class MessageCodec {
 
     static void encodeInTheSameEpoch(CompactEvent event, Encoder out) {
         if (event.wholeEvent() == null) {
-            event.encodeFields(out.octet(SAME_EPOCH_EVENT));
+            event.encodeFields(out.octet(event.omitsKeys() ? KEYLESS_EVENT : SAME_EPOCH_EVENT), true);
         } else {
             encode(event, out);
         }
     }
 
-    static Message decode(Decoder in, Hash network, Optional<EpochId> lastEpoch) {
+    static Message decode(Decoder in, Hash network, Optional<EpochId> lastEpoch, KeyBook keys) {
         int kind = in.octet();
         return switch (kind) {
-            case BARE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), false);
-            case SAME_EPOCH_EVENT ->
+            case BARE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), false, null);
+            case SAME_EPOCH_EVENT, KEYLESS_EVENT ->
                 CompactEvent.decode(
                         in,
                         network,
                         lastEpoch.orElseThrow(() -> new MalformedException("the first event names no epoch")),
-                        false);
-            case WHOLE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), true);
+                        false, kind == KEYLESS_EVENT ? keys : null);
+            case WHOLE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), true, null);
             case VOUCH -> Vouch.decode(in);
             case FORK_ALERT -> new Message.ForkAlert(ForkProof.decode(in));
             case FORGERY_ALARM -> new Message.ForgeryAlarm(EventRef.decode(in));

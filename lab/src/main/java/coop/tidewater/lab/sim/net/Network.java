@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.net;
 
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
@@ -89,8 +90,9 @@ public final class Network {
                 message instanceof CompactEvent compact ? Optional.of(compact) : Optional.empty();
         event.ifPresentOrElse(
                 compact -> compact.encodeInTheSameEpoch(scratch.clear()), () -> message.encode(scratch.clear()));
-        Message received = decodes
-                ? Decoder.whole(scratch.toBytes(), in -> Message.decode(in, id, event.map(CompactEvent::epochId)))
+        // Each receiver reads an event without keys by its own ledger.
+        Message received = decodes && event.filter(CompactEvent::omitsKeys).isEmpty()
+                ? Decoder.whole(scratch.toBytes(), in -> Message.decode(in, id, event.map(CompactEvent::epochId), KeyBook.NONE))
                 : message;
         return new SizedMessage(message, received, scratch.size());
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.store;
 
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.history.SealingView;
@@ -75,6 +76,8 @@ public interface NodeLedger extends Donor, Restorable {
     default ShardDisk shards() {
         return new ShardDisk();
     }
+
+    KeyBook keys();
 
     Governance governance();
 

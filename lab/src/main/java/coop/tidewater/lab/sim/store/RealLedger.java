@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.store;
 
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.Cadence;
@@ -151,6 +152,11 @@ public final class RealLedger implements NodeLedger {
     @Override
     public ShardDisk shards() {
         return shards;
+    }
+
+    @Override
+    public KeyBook keys() {
+        return ledger.keys();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package coop.tidewater.lab.sim.store;
 
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.util.function.LongFunction;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.CheckedEvent;
@@ -57,6 +60,7 @@ public final class StandInHistory {
 
     private final Genesis genesis;
     private final int members;
+    private final LongFunction<PublicKey> keyOf;
     private final StandInGovernance governance;
     private final BiFunction<Event, Committee, CheckedEvent> check;
     private final Map<Long, Page> pages = new ConcurrentHashMap<>();
@@ -68,10 +72,12 @@ public final class StandInHistory {
     public StandInHistory(
             Genesis genesis,
             int members,
+            LongFunction<PublicKey> keyOf,
             StandInGovernance governance,
             BiFunction<Event, Committee, CheckedEvent> check) {
         this.genesis = genesis;
         this.members = members;
+        this.keyOf = keyOf;
         this.check = check;
         this.governance = governance;
     }
@@ -363,6 +369,22 @@ public final class StandInHistory {
         @Override
         public void damage() {
             snapshots.outdate();
+        }
+
+        /** No member of a stand-in changes keys. */
+        @Override
+        public KeyBook keys() {
+            return new KeyBook() {
+                @Override
+                public Span span() {
+                    return new Span(0, certified().height());
+                }
+
+                @Override
+                public byte[] keyThroughout(Span blocks, long account) {
+                    return keyOf.apply(account).bytes();
+                }
+            };
         }
 
         @Override
