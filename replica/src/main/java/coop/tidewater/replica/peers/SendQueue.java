@@ -185,6 +185,11 @@ public final class SendQueue {
         queueOf(Lane.OLD_EVENTS).bytes = 0;
     }
 
+    /** Of the link, by all that was sent to peers at once. */
+    public double urgentShare() {
+        return shareOf(urgentBytes);
+    }
+
     public double clientShare() {
         return shareOf(clientBytes);
     }
