@@ -253,12 +253,13 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     }
 
     /** Of an account that exists. While a block is being shown to readers, it is the key from before or after that. */
+    @SuppressWarnings("ReferenceEquality") // Each change of the logs makes a new list.
     byte @Nullable [] certifiedKeyWithoutLock(long account) {
         while (true) {
             List<OldRecords> logs = undoLogs;
             byte[] key = readKeyRacily(account);
             VarHandle.loadLoadFence();
-            if (logs.getLast().equals(undoLogs.getLast())) {
+            if (logs == undoLogs) {
                 return keptKeyOr(key, account, logs);
             }
         }
