@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedPosts;
@@ -21,6 +20,7 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;

@@ -63,7 +63,10 @@ class KeylessPayloadTest {
             steps.add(() -> does(second, new Operation.RotateKey(NewKey.forRotation(first, FICKLE))));
             steps.add(() -> does(first, new Operation.AddKey(added)));
         }
-        steps.add(8, () -> sender.certify(Town.certified(town.applyUnchecked(sender, List.of(town.action(Town.STEWARD, Town.enrolment(recruit)))))));
+        steps.add(
+                8,
+                () -> sender.certify(Town.certified(
+                        town.applyUnchecked(sender, List.of(town.action(Town.STEWARD, Town.enrolment(recruit)))))));
         record Sent(long firstHeight, byte[] bytes) {}
         var sent = new ArrayList<Sent>();
         for (Runnable step : steps) {
@@ -103,13 +106,21 @@ class KeylessPayloadTest {
     @Test
     void aLookupMustBePaidForWithASignaturesBytes() {
         byte[] items = new Encoder().bytes(new byte[] {3}).bytes(new byte[64]).toBytes();
-        byte[] sent = new Encoder().varint(0).varint(0).bytes(new byte[] {1}).bytes(items).toBytes();
+        byte[] sent = new Encoder()
+                .varint(0)
+                .varint(0)
+                .bytes(new byte[] {1})
+                .bytes(items)
+                .toBytes();
 
         assertThatThrownBy(() -> read(sent, sender.keys())).isInstanceOf(MalformedException.class);
     }
 
     private void does(SigningKey key, Operation operation) {
-        assertThat(town.order(sender, town.action(FICKLE, key, operation)).outcome(0).succeeded()).isTrue();
+        assertThat(town.order(sender, town.action(FICKLE, key, operation))
+                        .outcome(0)
+                        .succeeded())
+                .isTrue();
     }
 
     private Item payment(long signer, SigningKey key) {

@@ -179,7 +179,10 @@ record Metrics(PrometheusRegistry registry) {
         counter("commons_peer_received_bytes_total", "Received from peers", traffic.receivedBytes::doubleValue);
         counter("commons_peer_received_messages_total", "Received from peers", traffic.receivedMessages::doubleValue);
         counter("commons_peer_malformed_messages_total", "Each ends a link", traffic.malformedMessages::doubleValue);
-        counter("commons_peer_unknown_keys_total", "Events dropped for a key that they left out", traffic.unknownKeys::doubleValue);
+        counter(
+                "commons_peer_unknown_keys_total",
+                "Events dropped for a key that they left out",
+                traffic.unknownKeys::doubleValue);
         counter("commons_links_opened_total", "Links made", traffic.linksOpened::doubleValue);
         counter("commons_links_resumed_total", "Resumed without a handshake", traffic.linksResumed::doubleValue);
         counter("commons_links_refused_total", "Wrong key, version or message", traffic.linksRefused::doubleValue);

@@ -43,6 +43,7 @@ public final class NodeProcess {
         if (System.getProperty("java.util.logging.config.file") == null) {
             System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
         }
+        System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
         LogLimiter.install(Logger.getLogger(""), new SystemClock(0)::nowMillis);
         NodeConfig config = NodeConfig.read(configFile);
         WaitForTheMove.ifNeeded(config, isRestored);

@@ -1,6 +1,5 @@
 package coop.tidewater.node;
 
-import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
@@ -11,6 +10,7 @@ import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.KeylessPayload;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -1,8 +1,5 @@
 package coop.tidewater.lab.played;
 
-import java.util.function.Supplier;
-import coop.tidewater.replica.dag.KeyOmission;
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.Admission;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.OrderedRound;
@@ -12,9 +9,11 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.dag.KeyOmission;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -123,7 +123,8 @@ final class PlayedGraph {
                 node.unload(EventLimits.maxPayloadBytes(roster.size())),
                 hash -> node.keys.nodeKey().sign(hash.bytes()));
         KeyOmission omission = KeyOmission.of(keys.get(), realHeight);
-        CompactEvent pushed = omission.suits(realHeight) ? omission.appliedTo(event, network) : CompactEvent.bare(event);
+        CompactEvent pushed =
+                omission.suits(realHeight) ? omission.appliedTo(event, network) : CompactEvent.bare(event);
         if (checked.isEmpty()) {
             node.send(pushed);
         } else {

@@ -88,7 +88,8 @@ record InitialState(
     private static InitialState standIn(Roster roster, Genesis.Discipline discipline, int members) {
         var genesis = new Genesis(NAME, roster, FOUNDED_MILLIS, discipline, Hash.ZERO);
         var governance = new StandInGovernance(discipline);
-        var history = new StandInHistory(genesis, members, StandInSigner::keyOf, governance, StandInSigner.checker(genesis.hash()));
+        var history = new StandInHistory(
+                genesis, members, StandInSigner::keyOf, governance, StandInSigner.checker(genesis.hash()));
         return new InitialState(
                 genesis,
                 ReplayLimit.STANDARD.withAccounts(members),

@@ -67,8 +67,7 @@ public final class ChangeStamps {
     int note(long number, Decoder before, Decoder after) {
         int sameBytes = before.commonPrefix(after);
         int lengths = cells.getInt(number, LENGTHS);
-        int front = follow(
-                number, FRONT_SINCE, lengths >>> Short.SIZE, Math.min(MAX_END_BYTES, sameBytes));
+        int front = follow(number, FRONT_SINCE, lengths >>> Short.SIZE, Math.min(MAX_END_BYTES, sameBytes));
         int back = follow(
                 number, BACK_SINCE, lengths & MAX_END_BYTES, Math.min(MAX_END_BYTES, before.commonSuffix(after)));
         cells.setInt(number, LENGTHS, front << Short.SIZE | back);

@@ -1,8 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import java.util.Arrays;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -20,6 +17,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,12 +1,12 @@
 package coop.tidewater.ledger.state;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One block's undo log: the records that it has touched, in that order, as they were before it. Readers may search it while it is being filled. */
 @SuppressWarnings("VolatileArrayField") // The index publishes their contents.

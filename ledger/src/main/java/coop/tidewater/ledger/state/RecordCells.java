@@ -1,10 +1,10 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.Cells;
 import coop.tidewater.ledger.tree.OffHeap;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;

@@ -120,7 +120,6 @@ public record NodeFolder(Path path) {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 VectorModule.JAVA_OPTION,
-                "-Dio.netty.leakDetection.level=disabled",
                 "-Djava.io.tmpdir=" + scratch(),
                 "-Dcommons.parent=" + ProcessHandle.current().pid(),
                 "-cp",
@@ -141,6 +140,7 @@ public record NodeFolder(Path path) {
         options.add("-Xms" + heapMegabytes + "m");
         options.add("-Xmn" + heapMegabytes / HEAP_PER_YOUNG + "m");
         options.add("-XX:MaxTenuringThreshold=0");
+        options.add("-XX:MetaspaceSize=128m"); // Or loading the classes would start a collection.
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }

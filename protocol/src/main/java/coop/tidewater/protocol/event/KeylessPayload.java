@@ -2,13 +2,13 @@ package coop.tidewater.protocol.event;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.KeyBook.Span;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -19,7 +19,9 @@ public record KeyOmission(KeyBook keys, Span span) {
 
     /** The span is so short that a peer in it takes no snapshot, during which it would know no keys. */
     public static KeyOmission of(KeyBook keys, long networkHeight) {
-        return new KeyOmission(keys, keys.span().within(recent(Math.max(networkHeight, keys.span().lastHeight()))));
+        return new KeyOmission(
+                keys,
+                keys.span().within(recent(Math.max(networkHeight, keys.span().lastHeight()))));
     }
 
     private static Span recent(long height) {

@@ -1,7 +1,5 @@
 package coop.tidewater.replica.peers;
 
-import coop.tidewater.replica.wire.CompactEvent;
-import java.util.function.IntPredicate;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
@@ -10,11 +8,13 @@ import static coop.tidewater.replica.Tuning.PUSH_BURST_MILLIS;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.TokenBucket;
+import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,11 +114,14 @@ public final class SendQueue {
             long omitted = keyKnowers * (message.sizeBytes() - message.wireBytes());
             meanPushedBytes += (double) message.sizeBytes() - (double) omitted / Math.max(1, unpushed.length);
             if (message instanceof CompactEvent event) {
-                pushedPayloadBytes.add(clock.nowMillis(), (long) unpushed.length * event.payload().sizeBytes());
+                pushedPayloadBytes.add(
+                        clock.nowMillis(),
+                        (long) unpushed.length * event.payload().sizeBytes());
                 omittedBytes.add(clock.nowMillis(), omitted);
             }
         }
-        wireBytesPerPayloadByte = 1 - omittedBytes.perSecond(clock.nowMillis()) / (1 + pushedPayloadBytes.perSecond(clock.nowMillis()));
+        wireBytesPerPayloadByte =
+                1 - omittedBytes.perSecond(clock.nowMillis()) / (1 + pushedPayloadBytes.perSecond(clock.nowMillis()));
     }
 
     /** What a byte of this node's payloads has lately taken of the link, for each peer. */
@@ -142,7 +145,9 @@ public final class SendQueue {
     }
 
     private void pushEachItsForm(int[] peers, Message message) {
-        if (message instanceof CompactEvent event && event.omitsKeys() && !Arrays.stream(peers).allMatch(knowsKeys)) {
+        if (message instanceof CompactEvent event
+                && event.omitsKeys()
+                && !Arrays.stream(peers).allMatch(knowsKeys)) {
             broadcast(Arrays.stream(peers).filter(knowsKeys).toArray(), event);
             broadcast(Arrays.stream(peers).filter(knowsKeys.negate()).toArray(), event.withKeys());
         } else {

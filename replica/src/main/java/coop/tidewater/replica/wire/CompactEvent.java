@@ -1,7 +1,5 @@
 package coop.tidewater.replica.wire;
 
-import coop.tidewater.protocol.event.KeylessPayload;
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.Hash;
@@ -12,6 +10,8 @@ import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventHeader;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.KeyBook;
+import coop.tidewater.protocol.event.KeylessPayload;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.wire;
 
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -10,6 +9,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
@@ -162,7 +162,8 @@ final class MessageCodec {
                         in,
                         network,
                         lastEpoch.orElseThrow(() -> new MalformedException("the first event names no epoch")),
-                        false, kind == KEYLESS_EVENT ? keys : null);
+                        false,
+                        kind == KEYLESS_EVENT ? keys : null);
             case WHOLE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), true, null);
             case VOUCH -> Vouch.decode(in);
             case FORK_ALERT -> new Message.ForkAlert(ForkProof.decode(in));

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import coop.tidewater.protocol.roster.EpochId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.action.Action;
@@ -12,6 +11,7 @@ import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.KeyBook.Span;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.peers.SendQueue;
@@ -32,7 +32,9 @@ class KeyOmissionTest {
             List.of(),
             0,
             Payload.of(Collections.nCopies(
-                    20, Action.sign(Hash.ZERO, 7, KEY, 1, new Operation.Transfer(1, 1)).toItem())),
+                    20,
+                    Action.sign(Hash.ZERO, 7, KEY, 1, new Operation.Transfer(1, 1))
+                            .toItem())),
             hash -> KEY.sign(hash.bytes()));
 
     private record Book(Span span) implements KeyBook {
@@ -70,6 +72,7 @@ class KeyOmissionTest {
     @Test
     void aNodeThatLagsOrHasJustLoadedItsStateLeavesNothingOut() {
         assertThat(List.of(new Book(new Span(0, 940)), new Book(new Span(995, 1_000)), KeyBook.NONE))
-                .noneMatch(keys -> KeyOmission.of(keys, 1_000).appliedTo(EVENT, Hash.ZERO).omitsKeys());
+                .noneMatch(keys ->
+                        KeyOmission.of(keys, 1_000).appliedTo(EVENT, Hash.ZERO).omitsKeys());
     }
 }

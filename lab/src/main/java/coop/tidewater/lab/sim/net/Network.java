@@ -1,8 +1,8 @@
 package coop.tidewater.lab.sim.net;
 
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -92,7 +92,8 @@ public final class Network {
                 compact -> compact.encodeInTheSameEpoch(scratch.clear()), () -> message.encode(scratch.clear()));
         // Each receiver reads an event without keys by its own ledger.
         Message received = decodes && event.filter(CompactEvent::omitsKeys).isEmpty()
-                ? Decoder.whole(scratch.toBytes(), in -> Message.decode(in, id, event.map(CompactEvent::epochId), KeyBook.NONE))
+                ? Decoder.whole(
+                        scratch.toBytes(), in -> Message.decode(in, id, event.map(CompactEvent::epochId), KeyBook.NONE))
                 : message;
         return new SizedMessage(message, received, scratch.size());
     }

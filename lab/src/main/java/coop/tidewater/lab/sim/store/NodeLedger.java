@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim.store;
 
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.history.SealingView;
@@ -10,6 +9,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Committee;

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim.store;
 
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.Cadence;
@@ -24,6 +23,7 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;

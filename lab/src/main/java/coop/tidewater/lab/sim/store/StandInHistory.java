@@ -1,8 +1,5 @@
 package coop.tidewater.lab.sim.store;
 
-import coop.tidewater.protocol.crypto.PublicKey;
-import java.util.function.LongFunction;
-import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
 import coop.tidewater.ledger.CheckedEvent;
@@ -23,6 +20,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
@@ -42,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 
 /**
  * The blocks of a large simulation, each made once, by whichever node orders its round first. They are of true size and

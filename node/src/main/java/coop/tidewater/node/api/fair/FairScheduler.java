@@ -1,12 +1,12 @@
 package coop.tidewater.node.api.fair;
 
-import java.util.function.IntSupplier;
 import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
 import coop.tidewater.replica.host.TokenBucket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,11 @@ public final class FairScheduler {
         private final Runnable then;
 
         private Job(
-                Source source, List<FairShare> path, IntSupplier slots, Supplier<CompletableFuture<Long>> work, Runnable then) {
+                Source source,
+                List<FairShare> path,
+                IntSupplier slots,
+                Supplier<CompletableFuture<Long>> work,
+                Runnable then) {
             this.source = source;
             this.path = path;
             this.slots = slots;
@@ -100,11 +104,18 @@ public final class FairScheduler {
      * @param work in a pool it may end later, and keeps its slots until then
      */
     public void schedule(
-            Source source, List<FairShare> path, IntSupplier slots, boolean isFull, Supplier<CompletableFuture<Long>> work, Runnable then) {
+            Source source,
+            List<FairShare> path,
+            IntSupplier slots,
+            boolean isFull,
+            Supplier<CompletableFuture<Long>> work,
+            Runnable then) {
         var job = new Job(source, path, slots, work, then);
         source.jobs.add(job);
         waiting.add(job.path, job);
-        long gatheringNanos = batching == null || isDispatchDue || isFull ? 0 : batching.waitNanos(loop.clock().nowNanos());
+        long gatheringNanos = batching == null || isDispatchDue || isFull
+                ? 0
+                : batching.waitNanos(loop.clock().nowNanos());
         if (gatheringNanos > 0) {
             isDispatchDue = true;
             loop.postAfter(gatheringNanos, this::dispatch);
