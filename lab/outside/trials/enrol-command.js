@@ -1,17 +1,14 @@
 // `commons enrol FILE.csv` is killed at moments drawn by lot, and repeated from its folder until it ends. Each row must give one account, which its results name.
-import { spawn } from 'node:child_process';
-import { once } from 'node:events';
-import { existsSync, mkdirSync, readFileSync, statSync, writeFileSync } from 'node:fs';
+import { existsSync, readFileSync, statSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { keyPair, operations } from '../protocol/actions.js';
 import { sha256 } from '../protocol/encoding.js';
+import { Folder, nameOf } from '../record/folder.js';
 
 const ROWS = 300;
 const KILLS = 2;
 const ATTEMPTS = 12;
 const PAUSE_MILLIS = 10_000;
-
-const nameOf = (account) => `${account}-${String(98 - ((account * 100) % 97)).padStart(2, '0')}`;
 
 function codeOf(keys) {
   const newKey = operations.enrol(keys).subarray(1);
@@ -28,22 +25,14 @@ async function killWhileSending(command, receipts, attempt, random) {
 export async function beside({ federation, recorder: { council, log }, random }, isOver) {
   const steward = keyPair();
   const account = await council.appointSteward(steward, 1);
-  const secret = steward.secret.export({ format: 'der', type: 'pkcs8' }).subarray(-32).toString('hex');
-  const folder = federation.path('registry');
-  mkdirSync(`${folder}/keys`, { recursive: true });
-  writeFileSync(`${folder}/keys/steward.key`, `secret = ${secret}\naccount = ${nameOf(account)}\n`, { mode: 0o600 });
-  writeFileSync(`${folder}/client.conf`, `network = ${federation.network}\nnodes = ${federation.access.addresses.join(' ')}\n`);
+  const folder = new Folder(federation, 'registry', { account, keys: steward });
   for (let number = 0; !isOver(); number++) {
     const [name, members] = [`intake${number}`, Array.from({ length: ROWS }, () => keyPair())];
-    const results = `${folder}/runs/${name}/results.csv`;
-    writeFileSync(`${folder}/intake.csv`, ['code', ...members.map(codeOf), ''].join('\n'));
+    const results = folder.path(`runs/${name}/results.csv`);
+    writeFileSync(folder.path('intake.csv'), ['code', ...members.map(codeOf), ''].join('\n'));
     for (let attempt = 0; attempt < ATTEMPTS && !existsSync(results); attempt++) {
-      const env = { ...process.env, COMMONS_JAVA_OPTIONS: '-Xmx256m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC' };
-      const command = spawn(federation.path('program/commons'), ['enrol', `${folder}/intake.csv`, '--as', 'steward', '--run', name, '--dir', folder], { env });
-      let said = '';
-      for (const stream of [command.stdout, command.stderr]) stream.on('data', (data) => (said += data));
-      if (attempt < KILLS) killWhileSending(command, `${folder}/runs/${name}/receipts`, attempt, random);
-      const [code] = await once(command, 'close');
+      const kill = (command) => attempt < KILLS && killWhileSending(command, folder.path(`runs/${name}/receipts`), attempt, random);
+      const { code, said } = await folder.run(['enrol', folder.path('intake.csv'), '--as', 'me', '--run', name], kill);
       log.add('enrolCommand', { name, code, said });
     }
     const rows = existsSync(results) ? readFileSync(results, 'utf8').trim().split(/\r?\n/).slice(1) : [];

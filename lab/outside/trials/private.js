@@ -7,7 +7,7 @@ import { within } from '../record/courier.js';
 
 const GAP_MILLIS = 300;
 const PATIENCE_MILLIS = 2_000;
-const UNLOGGED = { add: (kind, fields) => ({ kind, ...fields }) };
+export const UNLOGGED = { add: (kind, fields) => ({ kind, ...fields }) };
 
 const reader = { account: 0, keys: keyPair() };
 
