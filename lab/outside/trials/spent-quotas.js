@@ -1,4 +1,4 @@
-// A vote leaves a second co-op no room in any quota. Its members must still rotate keys, vote and halt, its operator govern, and its archive attest.
+// A vote leaves another co-op no room in any quota. Its members must still rotate keys, vote and halt, its operator govern, and its archive attest.
 import { Archive } from '../faults/archive.js';
 import { checks as usual } from '../check/checks.js';
 import { changes, keyPair, motions, operations } from '../protocol/actions.js';
@@ -6,7 +6,8 @@ import { join, octet, varint } from '../protocol/encoding.js';
 import { within } from '../record/courier.js';
 import { comesTrue } from '../trials.js';
 
-const SEAT = 1;
+/** The recorder's own members are in the co-ops of seats 0 and 1. */
+const SEAT = 2;
 const DUE_MILLIS = 110_000;
 /** A weight of 1, and nothing else. */
 const NO_BUDGET = join(octet(6), varint(SEAT), varint(1), ...Array(7).fill(varint(0)));
