@@ -167,6 +167,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [656](656-one-removal-too-many.md) One removal too many lost all released history
 - [740](740-a-read-error-cost-a-seat-its-shards.md) A read error that passed cost a seat its shards
 - [750](750-what-the-review-of-the-shards-left.md) Erased texts in a period that never seals, and what else that review had left
+- [891](891-a-lost-table-file.md) A lost table file kept a node from starting
 - [840](840-the-last-copy-and-the-remains-of-a-lost-period.md) Pruning deleted the last copy, and a lost period kept erased texts
 - [history-1](history-1-shards-over-a-thin-link.md) Shards came too slowly over a thin link
 - [752](752-coding-waits-at-the-peak.md) Coding waits at the peak

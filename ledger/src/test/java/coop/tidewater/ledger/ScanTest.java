@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -121,6 +122,46 @@ class ScanTest {
         assertThatThrownBy(() -> RocksStore.open(folder))
                 .isInstanceOfSatisfying(
                         StoreException.class, e -> assertThat(e.isDamage()).isTrue());
+    }
+
+    /** RocksDB opens only a few of its files at the start, and misses any other when it first reads it. */
+    @Test
+    void soIsAnyFileOfATableThatIsMissingOrCutShort(@TempDir Path copies) throws IOException {
+        // RocksDB rewrites the staged ones' files whenever it likes.
+        var written = EnumSet.complementOf(EnumSet.of(Table.STAGED_PIECES, Table.STAGED_TREE_PAGES));
+        try (Store store = RocksStore.open(folder)) {
+            written.forEach(table -> store.write(List.of(Run.of(table, 1, new byte[1]))));
+        }
+        RocksStore.open(folder).close();
+        List<Path> files;
+        try (Stream<Path> listed = Files.list(folder)) {
+            files = listed.filter(file -> !file.toString().endsWith(".so")).toList();
+        }
+        List<Path> tables =
+                files.stream().filter(file -> file.toString().endsWith(".sst")).toList();
+
+        assertThat(tables).hasSameSizeAs(written);
+        for (Path table : tables) {
+            Path copy = Files.createTempDirectory(copies, "ledger");
+            for (Path file : files) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+            Files.delete(copy.resolve(table.getFileName()));
+            assertReadingEveryTableFindsDamage(copy);
+            Files.write(copy.resolve(table.getFileName()), Arrays.copyOf(Files.readAllBytes(table), 100));
+            assertReadingEveryTableFindsDamage(copy);
+        }
+    }
+
+    private static void assertReadingEveryTableFindsDamage(Path ledger) {
+        assertThatThrownBy(() -> {
+                    try (Store store = RocksStore.open(ledger)) {
+                        Stream.of(Table.values()).forEach(table -> store.scan(table, _ -> {}));
+                    }
+                })
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        e -> assertThat(e.isDamage()).as(e.getMessage()).isTrue());
     }
 
     private Store foundedFrom(FoundingFiles founding) {

@@ -3,9 +3,6 @@ package coop.tidewater.lab.liar;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.StandardCopyOption;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,27 +10,18 @@ import java.util.random.RandomGenerator;
  * so it keeps its seat, which a {@link Forger} loses within seconds. It counts the altered slices of history in {@code false-answers.count}.
  */
 final class FalseAnswers {
-    private static final String FILE = "false-answers";
-
-    private final AtomicLong slicesOfHistory = new AtomicLong();
-    private volatile boolean isOrdered;
+    private final CountedSwitch order = new CountedSwitch("false-answers");
 
     void follow(NodeFolder node) throws IOException {
-        isOrdered = Files.exists(node.path().resolve(FILE));
-        if (isOrdered) {
-            Files.move(
-                    Files.writeString(node.path().resolve(FILE + ".new"), slicesOfHistory + "\n"),
-                    node.path().resolve(FILE + ".count"),
-                    StandardCopyOption.ATOMIC_MOVE);
-        }
+        order.follow(node);
     }
 
     Message inPlaceOf(Message truth, RandomGenerator random) {
-        if (!isOrdered || !(truth instanceof Message.Slice slice) || slice.bytes().length == 0) {
+        if (!order.isOn() || !(truth instanceof Message.Slice slice) || slice.bytes().length == 0) {
             return truth;
         }
         if (slice.request() instanceof Message.AskHistory) {
-            slicesOfHistory.incrementAndGet();
+            order.countUse();
         }
         byte[] bytes = slice.bytes().clone();
         bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.liar;
 
+import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.node.NodeProcess;
 import coop.tidewater.node.Tap;
 import coop.tidewater.node.api.GraphSnapshot;
@@ -36,7 +37,7 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A real node in a process of its own, which behaves until it is given an {@link Order}, a {@link FalseClock} or {@link FalseAnswers}. */
+/** A real node in a process of its own, which behaves until it is given an {@link Order}, a {@link FalseClock}, {@link FalseAnswers} or {@link FalseForecasts}. */
 public final class LyingNode implements Tap, Insider {
     private static final int POLL_MILLIS = 50;
 
@@ -46,6 +47,7 @@ public final class LyingNode implements Tap, Insider {
     private volatile Optional<Order> obeyed = Optional.empty();
     private final FalseClock clock = new FalseClock();
     private final FalseAnswers answers = new FalseAnswers();
+    private final FalseForecasts forecasts = new FalseForecasts();
     private volatile @Nullable Parts parts;
     private @Nullable Committee committee;
     private boolean hasLied;
@@ -79,6 +81,7 @@ public final class LyingNode implements Tap, Insider {
         while (true) {
             liar.clock.follow(folder);
             liar.answers.follow(folder);
+            liar.forecasts.follow(folder);
             Optional<Order> order = Order.of(folder);
             if (liar.parts != null && !order.equals(liar.obeyed)) {
                 liar.obey(order);
@@ -125,6 +128,7 @@ public final class LyingNode implements Tap, Insider {
                     middleman.outgoing(peer, (Message) arguments[1], this::send);
                 }
             }
+            case "prepare" -> arguments[1] = forecasts.inPlaceOf((OrderedRound) arguments[1], random);
             case "log" -> middleman.logged((Event) arguments[0]);
             case "enter" -> committee = (Committee) arguments[0];
             case "sync" -> withheldMark = middleman.gagsReplica() ? (long) arguments[0] : 0;
