@@ -53,6 +53,10 @@ final class PinnedTls {
     /** The JDK sends no session ticket that would last over a week. None is ever used, and {@link Encryption} has no room for one. */
     private static final int SESSION_SECONDS = 8 * 24 * 60 * 60;
 
+    static {
+        SigningKey.accelerateTls();
+    }
+
     private final SSLContext context;
 
     PinnedTls(SigningKey own, Predicate<PublicKey> isWelcome) {
@@ -122,7 +126,7 @@ final class PinnedTls {
         return PublicKey.of(key);
     }
 
-    private static KeyManager[] keyManagers(SigningKey own)
+    static KeyManager[] keyManagers(SigningKey own)
             throws GeneralSecurityException, OperatorCreationException, IOException {
         PrivateKey secret = KeyFactory.getInstance("Ed25519")
                 .generatePrivate(new PKCS8EncodedKeySpec(KeyFormats.pkcs8(own.seed())));

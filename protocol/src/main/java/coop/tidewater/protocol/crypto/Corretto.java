@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.crypto;
 
+import java.security.NoSuchAlgorithmException;
+import java.security.Security;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.Key;
@@ -39,6 +41,27 @@ final class Corretto {
 
     static boolean isAvailable() {
         return PROVIDER != null;
+    }
+
+    /** Only its Ed25519 signatures: for hashes and ciphers the JDK's own code is the quicker. */
+    static void lendToTheJdk() {
+        if (PROVIDER != null) {
+            Security.insertProviderAt(new OneService(PROVIDER.getService("Signature", "Ed25519")), 1);
+        }
+    }
+
+    private static final class OneService extends Provider {
+        private static final long serialVersionUID = 1;
+
+        OneService(Service lent) {
+            super("Corretto" + lent.getAlgorithm(), "1", "One of Corretto's services");
+            putService(new Service(this, lent.getType(), lent.getAlgorithm(), lent.getClassName(), null, null) {
+                @Override
+                public Object newInstance(Object parameter) throws NoSuchAlgorithmException {
+                    return lent.newInstance(parameter);
+                }
+            });
+        }
     }
 
     /** False also when Corretto is absent or cannot tell. */
