@@ -1,13 +1,13 @@
 package coop.tidewater.protocol.crypto;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.Security;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.Key;
 import java.security.KeyFactory;
+import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.Provider;
+import java.security.Security;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import javax.security.auth.DestroyFailedException;
