@@ -27,32 +27,12 @@ record RoundActions(List<Action> all, BitSet deferred) {
         var actions = new ArrayList<Action>();
         events.forEach(event -> actions.addAll(event.actions()));
         state.prefetchAccounts(signersInSpaces(actions));
-        var claims = new ArrayList<TouchRation.Claim>();
-        int place = 0;
-        for (CheckedEvent event : events) {
-            for (Action action : event.actions()) {
-                List<Touches.Touch> own = touches.of(action);
-                if (!own.isEmpty()) {
-                    int coop = state.accounts()
-                            .get(action.signer())
-                            .map(Account::coop)
-                            .orElse(-1);
-                    claims.add(new TouchRation.Claim(place, event.creator(), coop, action, own));
-                }
-                place++;
-            }
-        }
-        BitSet deferred = TouchRation.deferred(claims, last.height() + 1, timeMillis - last.timeMillis());
-        List<Touches.Touch> allowed = state.pages().areAllInMemory()
-                ? List.of()
-                : claims.stream()
-                        .filter(claim -> !deferred.get(claim.place()))
-                        .flatMap(claim -> claim.touches().stream())
-                        .toList();
+        var rationed = RoundTouches.of(events, touches, last.height() + 1, timeMillis - last.timeMillis());
+        List<Touches.Touch> allowed = state.pages().areAllInMemory() ? List.of() : rationed.allowed();
         if (allowed.size() > MANY_TOUCHES) {
             byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
-        return new RoundActions(actions, deferred);
+        return new RoundActions(actions, rationed.deferred());
     }
 
     /** Their roles are about to be read. */

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.action.PaymentRun;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
@@ -83,6 +85,29 @@ class TouchRationTest {
                 .noneMatch(deferred -> deferred.get(1))
                 .filteredOn(deferred -> !deferred.get(0))
                 .hasSize(1);
+    }
+
+    @Test
+    void theRowsOfBatchesThatMustWaitAreNotLookedUpAndEachNodeHasItsTurn() {
+        var run = new PaymentRun(
+                "wages",
+                LongStream.range(100, 356).mapToObj(payee -> new Operation.Transfer(payee, 1, "May")).toList());
+        Action batch = town.action(5, run.batch(0));
+        List<CheckedEvent> events = IntStream.range(0, 100).mapToObj(node -> event(node, List.of(batch))).toList();
+        var reads = new AtomicInteger();
+        var touches = new Touches(
+                _ -> {
+                    reads.incrementAndGet();
+                    return Optional.empty();
+                },
+                _ -> Optional.empty(),
+                0);
+
+        BitSet neverTried = RoundTouches.of(events, touches, 0, 0).deferred();
+        assertThat(reads).hasValueLessThan(2 * TouchRation.LEAST_PER_BLOCK);
+
+        LongStream.range(1, 100).forEach(height -> neverTried.and(RoundTouches.of(events, touches, height, 0).deferred()));
+        assertThat(neverTried.stream()).isEmpty();
     }
 
     @Test

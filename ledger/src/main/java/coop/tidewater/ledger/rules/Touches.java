@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import java.util.Collections;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -121,6 +122,15 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             touches.add(moreRoles(signer));
         }
         return touches;
+    }
+
+    /** No more than a batch has, going by its bytes alone. To know them all takes a read for each row with a reference. */
+    public static List<Touch> leastOf(long payer, Operation.PayBatch batch) {
+        int count = 1;
+        for (Operation.Transfer row : batch.rows()) {
+            count += row.reference().isEmpty() ? 0 : 1;
+        }
+        return Collections.nCopies(count, ofRun(payer, batch.run().name()));
     }
 
     private Stream<Touch> ofOpening(long signer) {
