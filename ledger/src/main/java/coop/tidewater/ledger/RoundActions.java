@@ -6,7 +6,6 @@ import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.state.Account;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -28,7 +28,9 @@ record RoundTouches(List<Claim> claims, BitSet deferred) {
     }
 
     private static List<Touch> leastOfABatch(Action action) {
-        return action.operation() instanceof Operation.PayBatch batch ? Touches.leastOf(action.signer(), batch) : List.of();
+        return action.operation() instanceof Operation.PayBatch batch
+                ? Touches.leastOf(action.signer(), batch)
+                : List.of();
     }
 
     private static List<Claim> claimsOf(
@@ -39,7 +41,10 @@ record RoundTouches(List<Claim> claims, BitSet deferred) {
             for (Action action : event.actions()) {
                 List<Touch> own = deferred.get(place) ? List.of() : counted.apply(action);
                 if (!own.isEmpty()) {
-                    int coop = touches.accounts().apply(action.signer()).map(Account::coop).orElse(-1);
+                    int coop = touches.accounts()
+                            .apply(action.signer())
+                            .map(Account::coop)
+                            .orElse(-1);
                     claims.add(new Claim(place, event.creator(), coop, action, own));
                 }
                 place++;

@@ -1,7 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.action.PaymentRun;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
@@ -14,6 +12,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
@@ -26,6 +25,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -91,9 +91,13 @@ class TouchRationTest {
     void theRowsOfBatchesThatMustWaitAreNotLookedUpAndEachNodeHasItsTurn() {
         var run = new PaymentRun(
                 "wages",
-                LongStream.range(100, 356).mapToObj(payee -> new Operation.Transfer(payee, 1, "May")).toList());
+                LongStream.range(100, 356)
+                        .mapToObj(payee -> new Operation.Transfer(payee, 1, "May"))
+                        .toList());
         Action batch = town.action(5, run.batch(0));
-        List<CheckedEvent> events = IntStream.range(0, 100).mapToObj(node -> event(node, List.of(batch))).toList();
+        List<CheckedEvent> events = IntStream.range(0, 100)
+                .mapToObj(node -> event(node, List.of(batch)))
+                .toList();
         var reads = new AtomicInteger();
         var touches = new Touches(
                 _ -> {
@@ -106,7 +110,9 @@ class TouchRationTest {
         BitSet neverTried = RoundTouches.of(events, touches, 0, 0).deferred();
         assertThat(reads).hasValueLessThan(2 * TouchRation.LEAST_PER_BLOCK);
 
-        LongStream.range(1, 100).forEach(height -> neverTried.and(RoundTouches.of(events, touches, height, 0).deferred()));
+        LongStream.range(1, 100)
+                .forEach(height -> neverTried.and(
+                        RoundTouches.of(events, touches, height, 0).deferred()));
         assertThat(neverTried.stream()).isEmpty();
     }
 

@@ -6,22 +6,20 @@ import coop.tidewater.replica.host.Counters.Mark;
 import org.junit.jupiter.api.Test;
 
 class ChangeOfEpochUnderLoadTest {
-    private static final int NODES = 10;
+    private static final int NODES = 7;
 
     @Test
-    void nobodyWaitsMoreThanTwiceAsLong() {
-        Result usual = script().run(5);
-        Result changing = script().moving(2, Membership.Kind.REMOVE, NODES - 1)
-                .moving(7, Membership.Kind.ADMIT, NODES - 1)
-                .run(5);
+    void whatWasUnderWayIsCarriedAgainBeforeAnybodyMissesIt() {
+        Result result = new Script(NODES)
+                .asAmong300()
+                .moving(3, Membership.Kind.NEW_KEYS, NODES - 1)
+                .run(8);
+        long carriedTwice =
+                result.counts().of(Mark.ITEMS_CARRIED) - result.waits().offered();
 
-        assertThat(changing.violations()).isEmpty();
-        assertThat(changing.counts().of(Mark.EPOCHS_ENTERED)).isGreaterThanOrEqualTo(NODES - 1);
-        assertThat(changing.waits().millisAt(99))
-                .isStrictlyBetween(usual.waits().millisAt(99), 2 * usual.waits().millisAt(99));
-    }
-
-    private static Script script() {
-        return new Script(NODES).asAmong300();
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.EPOCHS_ENTERED)).isGreaterThanOrEqualTo(NODES - 1);
+        assertThat(carriedTwice).isGreaterThan(40);
+        assertThat(result.counts().of(Mark.ITEMS_SENT_AGAIN)).isLessThan(carriedTwice / 10);
     }
 }

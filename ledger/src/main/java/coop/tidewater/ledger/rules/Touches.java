@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import java.util.Collections;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -27,6 +26,7 @@ import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
