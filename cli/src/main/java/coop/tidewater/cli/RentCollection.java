@@ -45,7 +45,7 @@ record RentCollection(Acting acting, List<String> payers, boolean takesNew) {
             return;
         }
         boolean isAllDone =
-                due.payments.size() > FEW && acting.isPlain() ? sendTogether(due.payments) : sendInTurn(due.payments);
+                (due.payments.size() > FEW && acting.isPlain()) ? sendTogether(due.payments) : sendInTurn(due.payments);
         // The ledger has the last word: an action whose answer was lost may have been applied, another may have come
         // first, and the first answer may have been too old to show all.
         Owed left = readOwed();

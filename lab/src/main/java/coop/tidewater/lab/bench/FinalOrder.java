@@ -21,7 +21,8 @@ final class FinalOrder {
     private static final int LANDMARK_SPACING = 64;
 
     private static final int ATTEMPTS_PER_NODE = 3;
-    private static final int FETCHES_AT_ONCE = 16;
+    private static final int MIN_FETCHES_AT_ONCE = 16;
+    private static final int MAX_FETCHES_AT_ONCE = 48;
 
     private final Stage stage;
     private final ClientConnections connections;
@@ -50,6 +51,7 @@ final class FinalOrder {
 
     void followTo(long position, long height) {
         var asked = new TreeMap<Long, CompletableFuture<Optional<List<Block>>>>();
+        int fetchesAtOnce = Math.clamp(nodes.size(), MIN_FETCHES_AT_ONCE, MAX_FETCHES_AT_ONCE);
         int failures = 0;
         while (check.tip().position() < position || check.tip().height() < height) {
             long next = check.tip().height() + 1;
@@ -69,7 +71,7 @@ final class FinalOrder {
             blocks.stream().filter(block -> block.header().height() >= next).forEach(this::follow);
             // An answer's length is not known beforehand, so the stretches overlap a little.
             int stride = Math.max(1, blocks.size() * 3 / 4);
-            for (int ahead = 0; ahead < FETCHES_AT_ONCE && !blocks.isEmpty(); ahead++) {
+            for (int ahead = 0; ahead < fetchesAtOnce && !blocks.isEmpty(); ahead++) {
                 long from = check.tip().height() + 1 + (long) ahead * stride;
                 if (from <= height && asked.subMap(from - stride + 1, from + 1).isEmpty()) {
                     asked.put(from, fetch(from));

@@ -127,6 +127,8 @@ final class FleetDriveCommand implements Callable<Integer> {
             ShareRecord record =
                     checkInTime(clients, performance, Timeline.of(plan).outages(faultSlackSeconds, faultSlackSeconds));
             write(record);
+            say.accept("the check is over, and found %d violations"
+                    .formatted(record.violations().size()));
             record.violations().forEach(System.err::println);
             record.unchecked().forEach((promise, why) -> say.accept(promise.label() + " was not checked: " + why));
             return Grade.of(
