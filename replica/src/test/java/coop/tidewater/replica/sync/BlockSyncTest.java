@@ -1,5 +1,15 @@
 package coop.tidewater.replica.sync;
 
+import coop.tidewater.protocol.crypto.Signature;
+import org.junit.jupiter.params.ParameterizedTest;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Item;
+import org.junit.jupiter.params.provider.CsvSource;
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.replica.Tuning;
+import coop.tidewater.protocol.event.Slot;
+import java.util.Collections;
+import coop.tidewater.protocol.event.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.block.Block;
@@ -58,6 +68,40 @@ class BlockSyncTest {
     @Test
     void junkFarAheadDoesNotSlowItDown() {
         assertThat(roundTripsToCatchUp(new Message.AskBlock(NEWEST, true))).isLessThan(75);
+    }
+
+    @Test
+    void aLongRoundFromItsOwnLogIsFetchedIfThePeersHaveItsBlock() {
+        orderFromTheLog(1);
+        orderFromTheLog(2);
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, 2, 0));
+        sync.sweep();
+        sync.tick();
+        List.copyOf(node.sent).forEach(sent -> answer(sent.peer(), (Message.AskBlock) sent.message(), BODY));
+        sync.tick();
+        certifier.tick();
+
+        assertThat(node.called).containsSubsequence("replay", "replay").doesNotContain("apply", "halt");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 5000", "-1, 5000"})
+    void itIsAppliedIfTheyLackItOrGiveNothing(long peersHeight, int waitMillis) {
+        orderFromTheLog(1);
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, peersHeight, 0));
+        node.pass(waitMillis);
+        certifier.tick();
+
+        assertThat(node.called).contains("apply");
+    }
+
+    private void orderFromTheLog(long round) {
+        Event event = Event.create(
+                Hash.ZERO, node.lineage.id(), new Slot(1, round, 0), List.of(), 0,
+                Payload.of(Collections.nCopies(Tuning.LONG_ROUND_ITEMS, new Item(new byte[] {1}))),
+                _ -> Signature.of(new byte[Signature.BYTES]));
+        certifier.recovered(List.of(event));
+        certifier.ordered(new OrderedRound(round, 0, List.of(event)));
     }
 
     /** The link carries eleven of these blocks in a round trip, so it takes 55 at least. */
