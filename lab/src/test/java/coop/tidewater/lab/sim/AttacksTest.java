@@ -1,5 +1,8 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.ledger.snapshot.LeanBody;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Answers;
@@ -108,14 +111,21 @@ class AttacksTest {
         if (block.body().length == 0) {
             return block;
         }
-        BlockBody body = BlockBody.of(block);
+        var in = new Decoder(block.body());
+        if (LeanBody.isLean(block.body())) {
+            // Its mark, and the length of its first part.
+            in.skip(2);
+            in.varint();
+        }
+        Encoder out = new Encoder().raw(block.body(), 0, in.position());
         var junk = Signature.of(new byte[Signature.BYTES]);
-        List<Evidence> evidence = body.evidence().stream()
+        List<Evidence> evidence = BlockBody.decodeEvidence(in).stream()
                 .map(Evidence.Forgery.class::cast)
                 .<Evidence>map(
                         lie -> new Evidence.Forgery(new SignedHeader(lie.event().header(), junk), lie.excerpt()))
                 .toList();
-        return new Block(block.certified(), new BlockBody(evidence, body.entries(), body.ruling()).bytes());
+        out.list(evidence, Evidence::encode).raw(block.body(), in.position(), in.remaining());
+        return new Block(block.certified(), out.toBytes());
     }
 
     @Test
