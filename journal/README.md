@@ -128,6 +128,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [711](711-bulk-goes-straight-into-files.md) Bulk goes straight into files
 - [712](712-ten-million-at-the-peak.md) Ten million at the peak
 - [713](713-a-snapshot-or-the-blocks.md) A snapshot, or the blocks
+- [800](800-replaying-a-minute.md) Replaying a minute
+- [801](801-installing-a-snapshot.md) Installing a snapshot
 
 ## Disks and coming back
 
