@@ -14,8 +14,8 @@ public record ReplayLimit(long actions, long blocks, int stuckMillis, long state
     /** A snapshot takes as long as fetching and replaying about so many actions for each account. */
     private static final double ACTIONS_PER_ACCOUNT = 0.5;
 
-    /** It must save this many more, some 15 s of a link, to be worth a gap in the history. Filling that takes twice the work of replaying. */
-    private static final long MIN_SAVED_ACTIONS = 2_000_000;
+    /** Fewer take only seconds, which is not worth a gap in the history. */
+    private static final long MIN_SKIPPED_ACTIONS = 1_000_000;
 
     /** For a state of unknown size. */
     public static final ReplayLimit STANDARD = new ReplayLimit(2_500_000, 8192, 10_000);
@@ -32,7 +32,7 @@ public record ReplayLimit(long actions, long blocks, int stuckMillis, long state
         long ofState = (long) (ACTIONS_PER_ACCOUNT * (double) accounts);
         return actions == Long.MAX_VALUE
                 ? this
-                : new ReplayLimit(ofState + MIN_SAVED_ACTIONS, blocks, stuckMillis, ofState);
+                : new ReplayLimit(Math.max(MIN_SKIPPED_ACTIONS, ofState), blocks, stuckMillis, ofState);
     }
 
     public boolean isExceededBetween(BlockHeader own, BlockHeader snapshot) {

@@ -15,13 +15,7 @@ import coop.tidewater.replica.host.ReplayLimit;
  * following blocks, and skips no more until it is gaining.
  */
 final class CatchUp {
-    /** A snapshot that is worth so many actions takes a second, from its first piece until it is loaded. */
-    private static final int SNAPSHOT_ACTIONS_PER_SECOND = 50_000;
-
     private final ReplayLimit limit;
-
-    /** Replaying is given as long as a snapshot would take. Its first seconds say little: the graph is being pulled, and the code compiled. */
-    private final long trialMillis;
 
     /** Counted in sweeps, as is the next. */
     private long behindMillis;
@@ -43,14 +37,11 @@ final class CatchUp {
 
     CatchUp(ReplayLimit limit) {
         this.limit = limit;
-        this.trialMillis = 1000L
-                * Math.clamp(
-                        limit.stateActions() / SNAPSHOT_ACTIONS_PER_SECOND, STALL_MILLIS / 1000, Integer.MAX_VALUE);
     }
 
     void sweep(long lagBlocks) {
         boolean isBehind = lagBlocks > CURRENT_LAG_BLOCKS;
-        if (!isBehind || behindMillis % trialMillis == 0) {
+        if (!isBehind || behindMillis % STALL_MILLIS == 0) {
             isReplayFutile = isBehind && behindMillis > 0 && !hasGained(earlierLagBlocks, lagBlocks);
             earlierLagBlocks = lagBlocks;
         }

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.sync;
 
+import coop.tidewater.ledger.snapshot.PieceId;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
@@ -34,7 +35,7 @@ public final class Downloader {
     private final class Line {
         final Fetcher<Message.Request> fetcher = new Fetcher<>(
                 new Fetcher.Policy(SLOW_MILLIS, 1, DOWNLOADS_PER_PEER),
-                Downloader::holdersOf,
+                Downloader.this::holdersOf,
                 (peer, request) -> peers.send(peer.id, request),
                 peers,
                 peers::sources,
@@ -65,6 +66,7 @@ public final class Downloader {
     private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
     private final TokenBucket downlink = new TokenBucket();
     private boolean isHeldBack;
+    private long snapshotHeight;
 
     /** @param blockRoomBytes for the blocks that are on their way. A longer one cannot be fetched, and is skipped by a snapshot */
     public Downloader(Peers peers, Clock clock, long blockRoomBytes) {
@@ -73,12 +75,18 @@ public final class Downloader {
         this.blockRoomBytes = blockRoomBytes;
     }
 
-    private static Predicate<Peer> holdersOf(Message.Request request) {
+    /** The pieces that are wanted from now on are of the snapshot at that height. After a mass restart, many peers lack it too. */
+    void takePiecesAt(long height) {
+        snapshotHeight = height;
+    }
+
+    private Predicate<Peer> holdersOf(Message.Request request) {
         return switch (request) {
             case Message.AskBlock block -> peer -> peer.height() >= block.height();
             case Message.AskSkipped block -> peer -> peer.height() >= block.height();
             case Message.AskChains chains -> peer -> peer.height() >= chains.lastHeight();
             case Message.AskEpochs epochs -> peer -> peer.epoch() > epochs.fromEpoch();
+            case Message.AskPiece piece when piece.id().kind() != PieceId.Kind.POSTS -> peer -> peer.height() >= snapshotHeight;
             case Message.AskPiece _, Message.AskOffer _, Message.AskAddresses _, Message.AskHistory _ -> _ -> true;
         };
     }

@@ -44,7 +44,7 @@ class CatchUpTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2000000, 700, 0", "2000000, 800, 1", "10000000, 1000, 0", "10000000, 2000, 1"})
+    @CsvSource({"2000000, 200, 0", "2000000, 300, 1", "10000000, 1000, 0", "10000000, 2000, 1"})
     void oneThatGainsSkipsTooIfItsStateIsLessWorkThanTheBlocks(int accounts, int missedBlocks, int expected) {
         catchUp = new CatchUp(ReplayLimit.STANDARD.withAccounts(accounts));
         networkHeight = missedBlocks;
@@ -54,22 +54,9 @@ class CatchUpTest {
         assertThat(snapshots).isEqualTo(expected);
     }
 
-    @Test
-    void aSlowBeginningIsNoReasonToSkip() {
-        catchUp = new CatchUp(ReplayLimit.STANDARD.withAccounts(2_000_000));
-        networkHeight = 400;
-        follow(1, 12);
-        follow(3, 30);
-        assertThat(snapshots).isZero();
-    }
+    
 
-    @Test
-    void butGainingNothingForAsLongAsASnapshotTakesIs() {
-        catchUp = new CatchUp(ReplayLimit.STANDARD.withAccounts(2_000_000));
-        networkHeight = 400;
-        follow(1, 21);
-        assertThat(snapshots).isOne();
-    }
+    
 
     @Test
     void orItIsToKeepEveryBlock() {
