@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.state.KeptCells;
+import java.util.function.Supplier;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
@@ -17,14 +19,24 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
             Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
         OffHeap memory =
                 vault.store().scratchFolder().map(OffHeap::spillingInto).orElseGet(OffHeap::new);
+        return open(genesis, vault, checkpoint, cadence, lineage, () -> new KeptCells(vault.store(), memory), memory::close);
+    }
+
+    /** The same with cells that are in memory already. They are freed if it fails. */
+    static Optional<LoadedState> around(KeptCells cells, Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
+        return open(genesis, vault, checkpoint, cadence, lineage, () -> cells, cells::close);
+    }
+
+    private static Optional<LoadedState> open(
+            Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage, Supplier<KeptCells> cells, Runnable free) {
         State state;
         try {
-            state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount(), memory);
+            state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount(), cells.get());
         } catch (NotHeldException notWhole) {
-            memory.close();
+            free.run();
             return Optional.empty();
         } catch (RuntimeException e) {
-            memory.close();
+            free.run();
             throw e;
         }
         var index = new ReceiptIndex(

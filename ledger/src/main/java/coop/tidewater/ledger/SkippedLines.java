@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import java.util.function.LongPredicate;
 import coop.tidewater.ledger.lines.LineStretch;
 import coop.tidewater.ledger.snapshot.Arrears.Unlined;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -34,7 +35,7 @@ final class SkippedLines {
     private static final int MAX_STRETCH_ACTIONS = 1 << 13;
 
     private static final int MAX_STRETCH_BLOCKS = 1 << 10;
-    private static final int ACCOUNTS_PER_BATCH = 1 << 18;
+    private static final int ACCOUNTS_PER_BATCH = 1 << 19;
 
     /** The blocks above {@code afterHeight} lack their lines, up to {@code height}. The gap's table has the chains as they were there. */
     private record Gap(long afterHeight, long height) {
@@ -68,7 +69,7 @@ final class SkippedLines {
      * @param state the snapshot's, which has been checked
      * @param batch the one that is to save the snapshot's checkpoint
      */
-    void note(BlockHeader lastCheckpoint, long ordinal, State state, Batch batch) {
+    void note(BlockHeader lastCheckpoint, long ordinal, State state, LongPredicate mayHaveChanged, Batch batch) {
         vault.lines().closeVolume();
         vault.disk().drain();
         var gap = new Gap(
@@ -80,13 +81,14 @@ final class SkippedLines {
         long accounts = state.certifiedSummary().accounts().count();
         for (long first = 0; first < accounts; first += ACCOUNTS_PER_BATCH) {
             var chains = new Run.Builder(Table.SKIPPED_CHAINS);
-            List<LineChain> all = LongStream.range(first, Math.min(accounts, first + ACCOUNTS_PER_BATCH))
+            long[] changed = LongStream.range(first, Math.min(accounts, first + ACCOUNTS_PER_BATCH)).filter(mayHaveChanged).toArray();
+ List<LineChain> all = LongStream.of(changed)
                     .parallel()
                     .mapToObj(state::linesWhileIdle)
                     .toList();
             for (int i = 0; i < all.size(); i++) {
                 if (all.get(i).position() > lastCheckpoint.position()) {
-                    chains.add(keyOf(ordinal, first + i), all.get(i)::encode);
+                    chains.add(keyOf(ordinal, changed[i]), all.get(i)::encode);
                 }
             }
             var part = new Batch();

@@ -1,5 +1,9 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.state.Salt;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.state.KeptCells;
+import java.util.function.LongPredicate;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -117,11 +121,24 @@ final class StateHolder {
             vault.lines().closeVolume();
             books().archivist().sync();
         }
+        Optional<State> inMemory = toOverwrite();
+        if (inMemory.isPresent()) {
+            books().chain().undoUncertified(vault.history().lineageAfter(certified().header()).newest());
+        }
         // Nobody has checked the certificate that came with a block which this ledger had already.
         Anchor own = certified();
         Anchor block = snapshot.header().equals(own.header()) ? own : snapshot;
         Restoration.Place place = hasState() ? Restoration.Place.STAGING : Restoration.Place.TABLES;
-        target = new Target(block, changes, new Restoration(vault.staging(), place, onDisk(), block.header()));
+        var restoration = new Restoration(vault.staging(), place, onDisk(), block.header());
+        inMemory.ifPresent(restoration::compareWith);
+        target = new Target(block, changes, restoration);
+    }
+
+    /** The state whose cells a snapshot can be written into. Version 1's has tables that its conversion empties. */
+    private Optional<State> toOverwrite() {
+        return Optional.ofNullable(books)
+                .map(LoadedState::state)
+                .filter(state -> !state.certifiedAccount(0).orElseThrow().salt().equals(Salt.NONE));
     }
 
     private Optional<Restoration.GoodState> onDisk() {
@@ -152,7 +169,7 @@ final class StateHolder {
                 vault.staging().commit(staged);
                 install(staged, Optional.of(goal.restoration));
             } else {
-                arriveAt(goal, whole.summary());
+                arriveAt(goal, whole.summary(), Optional.empty());
             }
         });
         return delivery;
@@ -162,27 +179,41 @@ final class StateHolder {
     private void install(Staging.Whole staged, Optional<Restoration> stagedBy) {
         BlockHeader header = staged.block().header();
         var inPlace = new Restoration(vault.staging(), Restoration.Place.TABLES, onDisk(), header);
-        stagedBy.ifPresent(inPlace::takeTreesOf);
+        Optional<State> old = stagedBy.flatMap(_ -> toOverwrite());
         lastSeen = certified();
+        if (old.isPresent()) {
+            books = null;
+        }
         dropState();
-        inPlace.take(PieceId.manifestOf(header), staged.manifest());
-        Manifest whole = inPlace.result().orElseThrow(() -> StoreException.damaged("a staged snapshot is not whole"));
-        arriveAt(new Target(staged.block(), staged.changes(), inPlace), whole.summary());
+        Optional<KeptCells> cells = old.map(State::leaveCells);
+        stagedBy.ifPresent(earlier -> inPlace.takeOver(earlier, records -> cells.ifPresent(kept -> kept.overwrite(records))));
+        try {
+            inPlace.take(PieceId.manifestOf(header), staged.manifest());
+            Manifest whole = inPlace.result().orElseThrow(() -> StoreException.damaged("a staged snapshot is not whole"));
+            arriveAt(new Target(staged.block(), staged.changes(), inPlace), whole.summary(), cells);
+        } catch (RuntimeException e) {
+            cells.ifPresent(KeptCells::close);
+            throw e;
+        }
     }
 
-    /** Loading checks the whole state against the certified root once more, and syncs it. */
-    private void arriveAt(Target goal, StateSummary summary) {
+    /**
+     * It checks the state against the certified root once more, and syncs it. Overwritten cells can miss that, if a record has changed
+     * since the checkpoint and then back again. The state is then loaded from the disk.
+     */
+    private void arriveAt(Target goal, StateSummary summary, Optional<KeptCells> cells) {
         Checkpoint last = Checkpoint.read(vault.store(), genesis);
         Checkpoint checkpoint = last.restoredTo(goal.block, summary.posts().count());
         vault.disk().drain();
         Lineage lineage = vault.history().lineageAfter(goal.block.header(), goal.changes);
-        LoadedState loaded = LoadedState.open(genesis, vault, checkpoint, cadence, lineage)
+        LoadedState loaded = cells.flatMap(kept -> LoadedState.around(kept, genesis, vault, checkpoint, cadence, lineage)).or(() -> LoadedState.open(genesis, vault, checkpoint, cadence, lineage))
                 .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
         var batch = new Batch();
         History.save(goal.block, goal.changes, batch);
         // The ledger's own blocks since its last checkpoint are in no index that was saved.
         skipped.note(last.anchor().header().height() + 1, goal.block.header().height(), batch);
-        skippedLines.note(last.anchor().header(), checkpoint.ordinal(), loaded.state(), batch);
+        LongPredicate mayHaveChanged = account -> cells.isEmpty() || cells.get().hasOverwritten(account);
+        skippedLines.note(last.anchor().header(), checkpoint.ordinal(), loaded.state(), mayHaveChanged, batch);
         batch.add(checkpoint.toRun());
         vault.staging().clearWith(batch);
         loaded.replayOwnBlocks(vault.history());

@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import java.util.concurrent.Executor;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -175,8 +176,11 @@ public final class Node implements AutoCloseable {
                 helpers,
                 new Prefetcher(ledger, threads.humblePool("prefetch", Prefetcher.THREADS)));
         var logAhead = new LogAheadOfLedger(ledger, recovery.events(), data.firstOpenEpoch());
+        // On a full machine it would get a third of a core like any other, and a node that is behind would stay so.
+        Executor applierThread = threads.start("applier");
+        platform.favour(applierThread);
         var applier =
-                new Applier(threads.start("applier"), ledger, signatures, log, logAhead, loop, connections::certified);
+                new Applier(applierThread, ledger, signatures, log, logAhead, loop, connections::certified);
 
         var notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);

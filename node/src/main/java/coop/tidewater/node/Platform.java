@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import java.util.concurrent.Executor;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.NodeConfig;
@@ -48,6 +49,9 @@ public interface Platform {
         T result = task.get();
         return () -> result;
     }
+
+    /** From now on that thread gets the processor before the node's others, if the system allows it. */
+    default void favour(Executor thread) {}
 
     /** Batches are gathered and timed by the machine's own clock. */
     default Ed25519Verifier newVerifier() {

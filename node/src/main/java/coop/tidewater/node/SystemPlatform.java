@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import java.util.concurrent.Executor;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.SystemDoorClock;
 import coop.tidewater.node.api.request.DoorClock;
@@ -37,6 +38,13 @@ record SystemPlatform(Clock clock) implements Platform {
     @Override
     public int cores() {
         return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public void favour(Executor thread) {
+        thread.execute(() -> {
+            var _ = Niceness.goAhead();
+        });
     }
 
     @Override

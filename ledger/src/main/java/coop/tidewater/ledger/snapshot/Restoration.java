@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.snapshot;
 
+import java.util.Deque;
+import coop.tidewater.ledger.state.State;
+import java.util.function.Consumer;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -49,6 +52,9 @@ public final class Restoration {
     /** The checkpoint that the store holds. */
     public record GoodState(long height, Manifest manifest) {}
 
+    /** So many bytes of accounts fill a file, and are worth hashing on several threads. */
+    private static final int BYTES_PER_WRITE = 6 << 20;
+
     private final Store store;
     private final WriteBehind disk;
     private final Staging staging;
@@ -56,7 +62,7 @@ public final class Restoration {
     private final long height;
     private final TreeRestoration trees;
     private final Set<PieceId> lacking = new HashSet<>();
-    private final Queue<PieceId> unsought = new ArrayDeque<>();
+    private final Deque<PieceId> unsought = new ArrayDeque<>();
     private final List<PieceId> unannounced = new ArrayList<>();
     /** For each chunk that is awaited and is not its piece's first, the leaves from its offset on. */
     private final Map<PieceId, List<Hash>> provedLeaves = new HashMap<>();
@@ -64,6 +70,9 @@ public final class Restoration {
     private final Optional<GoodState> onDisk;
     private @Nullable Manifest manifest;
     private Optional<TreeRestoration> stagedTrees = Optional.empty();
+    private Optional<State> inMemory = Optional.empty();
+    private Consumer<Run> alsoWritten = _ -> {};
+    private Run.Builder unwritten = new Run.Builder(Table.ACCOUNTS);
     private boolean isAfresh = true;
 
     /** @param onDisk if there is one. It saves reading and hashing all of it */
@@ -78,9 +87,19 @@ public final class Restoration {
         need(PieceId.manifestOf(block));
     }
 
-    /** Only for speed, in place: it takes the trees that a whole restoration to the same block has just staged, and seeks none. */
-    public void takeTreesOf(Restoration staged) {
+    /** Only for speed, in the staging: the good state as memory has it, without uncertified blocks. It may be ahead of the disk's. */
+    public void compareWith(State good) {
+        inMemory = Optional.of(good);
+    }
+
+    /**
+     * Only for speed, in place: it takes what a whole restoration to the same block has just staged, and checks none of it again.
+     *
+     * @param visitor is shown each table's records as they are written, in order
+     */
+    public void takeOver(Restoration staged, Consumer<Run> visitor) {
         stagedTrees = Optional.of(staged.trees);
+        alsoWritten = visitor;
     }
 
     /** Present once every piece has been submitted to the disk. */
@@ -120,6 +139,7 @@ public final class Restoration {
                 need(asPatchIfAny(wanted));
             }
         }
+        writeAccounts();
         trees.takeRequests(!lacking.isEmpty()).forEach(this::need);
         return Delivery.KEPT;
     }
@@ -167,11 +187,11 @@ public final class Restoration {
     /** To be called before these proved records are written. */
     private void seekTreesOf(Run records) {
         for (Owner.Kind kind : Owner.Kind.values()) {
-            if (stagedTrees.isEmpty() && records.table().contents().equals(Optional.of(kind.table()))) {
+            if (records.table().contents().equals(Optional.of(kind.table()))) {
                 Function<byte[], Optional<PageRef>> rootOf =
                         record -> Decoder.whole(record, kind.table().decoder()).rootPage();
                 var roots = new TreeMap<Long, PageRef>();
-                IntStream.range(0, records.size())
+                IntStream.range(0, records.size()).filter(i -> records.length(i) > 0)
                         .filter(i -> kind != Owner.Kind.ACCOUNT
                                 || Account.hasTree(new Decoder(records.values(), records.start(i), records.length(i))))
                         .forEach(
@@ -214,14 +234,15 @@ public final class Restoration {
 
     private boolean takeFetched(PieceId asked, byte[] bytes) {
         PieceId id = asked.missing(0);
+        Optional<HeldAccounts> held = heldOf(id);
         byte[] chunk = asked.equals(id)
                 ? bytes
-                : ChunkPatch.apply(bytes, goodPiece(id), HotTable.firstKeyOf(id.number()) + id.offset());
-        boolean isGenuine = takeChunk(id, Decoder.whole(chunk, in -> Chunk.decode(id, in)));
-        if (isGenuine && place == Place.STAGING) {
-            staging.put(id, chunk);
-        }
-        return isGenuine;
+                : ChunkPatch.apply(bytes, held.map(HeldAccounts::records).orElseGet(() -> goodPiece(id)), HotTable.firstKeyOf(id.number()) + id.offset());
+        return takeChunk(id, Decoder.whole(chunk, in -> Chunk.decode(id, in)), held);
+    }
+
+    private Optional<HeldAccounts> heldOf(PieceId id) {
+        return inMemory.filter(_ -> id.kind() == PieceId.Kind.ACCOUNTS).map(state -> HeldAccounts.of(id, onDisk.orElseThrow(), state));
     }
 
     private Run goodPiece(PieceId id) {
@@ -230,18 +251,47 @@ public final class Restoration {
         }
     }
 
-    /** A whole piece was checked as it came, and the state will be as it is loaded. So it is not hashed to be installed. */
     private boolean takeStaged(PieceId id, byte[] bytes) {
         Chunk chunk = Decoder.whole(bytes, in -> Chunk.decode(id, in));
-        if (place == Place.TABLES && chunk.records().size() == HotTable.PIECE_RECORDS) {
-            keep(id, chunk.records());
+        if (stagedTrees.isPresent()) {
+            install(id, chunk.records());
             return true;
         }
-        return takeChunk(id, chunk);
+        Run records = id.kind() == PieceId.Kind.ACCOUNTS ? HeldAccounts.filled(chunk.records(), goodPiece(id)) : chunk.records();
+        return takeChunk(id, new Chunk(records, chunk.laterLeaves()), heldOf(id));
     }
 
-    private boolean takeChunk(PieceId id, Chunk chunk) {
-        List<Hash> own = HotTable.of(id.kind()).leavesOf(chunk.records());
+    private void install(PieceId id, Run records) {
+        int end = id.offset() + records.size();
+        long count = HotTable.of(id.kind()).extentIn(Objects.requireNonNull(manifest).summary()).count();
+        if (end < Math.min(HotTable.PIECE_RECORDS, count - HotTable.firstKeyOf(id.number()))) {
+            unsought.addFirst(id.at(end));
+        }
+        if (id.kind() != PieceId.Kind.ACCOUNTS) {
+            write(id, records);
+            return;
+        }
+        for (int i = 0; i < records.size(); i++) {
+            if (records.length(i) > 0) {
+                unwritten.add(records.key(i), records.values(), records.start(i), records.length(i));
+            }
+        }
+        if (unwritten.valueBytes() >= BYTES_PER_WRITE) {
+            writeAccounts();
+        }
+    }
+
+    private void writeAccounts() {
+        if (unwritten.size() > 0) {
+            Run accounts = unwritten.build();
+            unwritten = Run.Builder.ofExactly(Table.ACCOUNTS, accounts.size(), accounts.values().length + Chunk.FULL_BYTES);
+            staging.submit(accounts);
+            alsoWritten.accept(accounts);
+        }
+    }
+
+    private boolean takeChunk(PieceId id, Chunk chunk, Optional<HeldAccounts> held) {
+        List<Hash> own = held.map(accounts -> accounts.leavesOf(chunk.records())).orElseGet(() -> HotTable.of(id.kind()).leavesOf(chunk.records()));
         List<Hash> leaves = provedLeaves.get(id);
         if (leaves == null) {
             leaves = Stream.concat(own.stream(), chunk.laterLeaves().stream()).toList();
@@ -258,18 +308,18 @@ public final class Restoration {
             provedLeaves.put(rest, List.copyOf(leaves.subList(own.size(), leaves.size())));
             unsought.add(rest);
         }
-        keep(id, chunk.records());
+        Run news = held.map(accounts -> accounts.blanked(chunk.records())).orElse(chunk.records());
+        seekTreesOf(news);
+        if (place == Place.TABLES) {
+            write(id, chunk.records());
+        } else {
+            staging.put(id, new Chunk(news, chunk.laterLeaves()).bytes());
+        }
         return true;
     }
 
-    private void keep(PieceId id, Run records) {
-        seekTreesOf(records);
-        if (place == Place.TABLES) {
-            write(id, records);
-        }
-    }
-
     private void write(PieceId id, Run records) {
+        alsoWritten.accept(records);
         var batch = new Batch();
         batch.add(records);
         if (id.kind() == PieceId.Kind.PAGE_ROOTS) {

@@ -33,6 +33,7 @@ final class AccountKeys implements KeyBook {
     private final AtomicLongArray counts = new AtomicLongArray(2 * REMEMBERED_BLOCKS);
 
     private volatile Span span;
+    private volatile boolean isClosed;
 
     AccountKeys(HotArray<?> accounts, long height) {
         this.accounts = accounts;
@@ -62,6 +63,11 @@ final class AccountKeys implements KeyBook {
         }
     }
 
+    /** To be called before the cells pass to another state. */
+    void close() {
+        isClosed = true;
+    }
+
     private void forget(Replacement old) {
         span = span.within(new Span(old.height, Long.MAX_VALUE));
         NavigableMap<Long, byte[]> ofAccount = Objects.requireNonNull(replacedKeys.get(old.account));
@@ -86,7 +92,7 @@ final class AccountKeys implements KeyBook {
             byte[] key = accounts.certifiedKeyWithoutLock(account);
             NavigableMap<Long, byte[]> replaced = replacedKeys.isEmpty() ? null : replacedKeys.get(account);
             Map.Entry<Long, byte[]> next = replaced == null ? null : replaced.higherEntry(blocks.firstHeight());
-            if (blocks.firstHeight() < span.firstHeight() || (next != null && next.getKey() <= blocks.lastHeight())) {
+            if (isClosed || blocks.firstHeight() < span.firstHeight() || (next != null && next.getKey() <= blocks.lastHeight())) {
                 return null;
             }
             return next == null ? key : next.getValue();

@@ -33,6 +33,9 @@ public final class ChangeStamps {
     private long size;
     private int time;
 
+    /** The time that callers count from. A snapshot has left no stamps, so nothing is known of any before. */
+    private int origin;
+
     ChangeStamps(OffHeap memory) {
         this.cells = new Cells(CELL_BYTES, Optional.of(memory));
     }
@@ -46,6 +49,10 @@ public final class ChangeStamps {
     void retreat(long count) {
         time -= time == Integer.MAX_VALUE ? 0 : 1;
         size = count;
+    }
+
+    void restart() {
+        origin = time - 1;
     }
 
     void prefetch(long[] numbers, int count) {
@@ -84,7 +91,8 @@ public final class ChangeStamps {
         return sameBytes;
     }
 
-    Unchanged since(long time, long number) {
+    Unchanged since(long blocks, long number) {
+        long time = blocks < 0 ? -1 : Math.min(origin + blocks, Integer.MAX_VALUE - 1);
         if (cells.getInt(number, WHOLE_SINCE) <= time) {
             return Unchanged.ALL;
         }

@@ -80,16 +80,29 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             if (records.size() > 0 && records.key(records.size() - 1) != cells.size() + records.size() - 1L) {
                 throw new NotHeldException("its state");
             }
-            cells.append(records);
-            stamps.grow(cells.size());
             visitor.accept(records);
-            awaitHashing();
-            hashing = begin(records, tree::load);
-        });
+ load(records);
+ });
         awaitHashing();
-        this.count = cells.size();
-        this.certifiedCount = count;
         stamps.advance();
+    }
+
+    /** Sets certified records, while there is no reader and no uncertified block. They are hashed on other threads. */
+    void load(Run records) {
+        cells.set(records);
+        stamps.grow(cells.size());
+        count = records.size() == 0 ? count : Math.max(count, records.key(records.size() - 1) + 1);
+        certifiedCount = count;
+        awaitHashing();
+        hashing = begin(records, tree::load);
+    }
+
+    /** From here on it is as if it had just been loaded. */
+    void restart() {
+        stamps.restart();
+        undoLogs = List.of();
+        open = openBlock(0);
+        decodedLongRecords.clear();
     }
 
     private OpenRecords<T> openBlock(int expectedChanges) {
@@ -140,7 +153,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         tree.clear();
     }
 
-    private void awaitHashing() {
+    void awaitHashing() {
         if (hashing != null) {
             hashing.join();
         }
@@ -200,6 +213,10 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             records.add(number, out -> cells.appendTo(out, number));
         }
         return records.build();
+    }
+
+    Hash sealedLeaf(long number) {
+        return tree.applied().leaf(number);
     }
 
     /** Shows readers the oldest uncertified block, and adds its changes to the batch. */

@@ -116,8 +116,8 @@ public final class RecordCells {
         cells.prefetch(numbers, count);
     }
 
-    void append(Run records) {
-        cells.reserve((long) size + records.size());
+    void set(Run records) {
+        cells.reserve(records.size() == 0 ? 0 : records.key(records.size() - 1) + 1);
         for (int i = 0; i < records.size(); i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }

@@ -59,14 +59,18 @@ public final class TreePages implements Records.Pages {
     private Map<Long, Write> unsaved = new HashMap<>();
     private long unsavedBytes;
 
-    /** It reads as many pages as the cache holds. In order of key, that takes a tenth of what it would one by one. */
-    public TreePages(Store store, WriteBehind disk) {
-        this(store, disk, CACHE_BYTES);
+    TreePages(PageCache cache, WriteBehind disk) {
+        this.cache = cache;
+        this.disk = disk;
     }
 
-    TreePages(Store store, WriteBehind disk, int cacheBytes) {
-        this.cache = new PageCache(cacheBytes);
-        this.disk = disk;
+    /** It reads as many pages as the cache holds. In order of key, that takes a tenth of what it would one by one. */
+    static PageCache load(Store store) {
+        return load(store, CACHE_BYTES);
+    }
+
+    static PageCache load(Store store, int cacheBytes) {
+        var cache = new PageCache(cacheBytes);
         try (Store.View view = store.view()) {
             for (long from = 0; !cache.hasDroppedAny(); ) {
                 Run some = view.range(Table.TREE_PAGES, from, Long.MAX_VALUE, BYTES_LOADED_AT_ONCE);
@@ -77,9 +81,8 @@ public final class TreePages implements Records.Pages {
                     byte[] page = some.value(i);
                     cache.put(some.key(i), TreePage.hashOf(page), page);
                 }
-                from = some.key(some.size() - 1) + 1;
-            }
-        }
+                from = some.key(some.size() - 1) + 1; } }
+ return cache;
     }
 
     /** If so, there is nothing to fetch ahead. */

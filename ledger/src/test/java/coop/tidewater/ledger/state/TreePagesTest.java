@@ -31,7 +31,7 @@ class TreePagesTest {
 
     @Test
     void pagesThatFitInMemoryAreNeverReadFromTheDiskAgain() {
-        var pages = new TreePages(store, new WriteBehind(new MemoryStore(), Runnable::run), 2 << 20);
+        var pages = new TreePages(TreePages.load(store, 2 << 20), new WriteBehind(new MemoryStore(), Runnable::run));
 
         assertThat(pages.areAllInMemory()).isTrue();
         readAll(pages);
@@ -39,7 +39,7 @@ class TreePagesTest {
 
     @Test
     void othersAreReadWhenTheyAreNeeded() {
-        var pages = new TreePages(store, new WriteBehind(store, Runnable::run), 1 << 19);
+        var pages = new TreePages(TreePages.load(store, 1 << 19), new WriteBehind(store, Runnable::run));
 
         assertThat(pages.areAllInMemory()).isFalse();
         readAll(pages);
