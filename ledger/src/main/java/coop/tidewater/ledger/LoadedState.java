@@ -1,8 +1,7 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.state.KeptCells;
-import java.util.function.Supplier;
 import coop.tidewater.ledger.snapshot.Backfill;
+import coop.tidewater.ledger.state.KeptCells;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Table;
@@ -11,6 +10,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.proof.Lineage;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A state that is loaded and checked, with the parts that carry it forward. */
 record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpointer archivist, Backfill backfill) {
@@ -19,16 +19,30 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
             Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
         OffHeap memory =
                 vault.store().scratchFolder().map(OffHeap::spillingInto).orElseGet(OffHeap::new);
-        return open(genesis, vault, checkpoint, cadence, lineage, () -> new KeptCells(vault.store(), memory), memory::close);
+        return open(
+                genesis,
+                vault,
+                checkpoint,
+                cadence,
+                lineage,
+                () -> new KeptCells(vault.store(), memory),
+                memory::close);
     }
 
     /** The same with cells that are in memory already. They are freed if it fails. */
-    static Optional<LoadedState> around(KeptCells cells, Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
+    static Optional<LoadedState> around(
+            KeptCells cells, Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
         return open(genesis, vault, checkpoint, cadence, lineage, () -> cells, cells::close);
     }
 
     private static Optional<LoadedState> open(
-            Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage, Supplier<KeptCells> cells, Runnable free) {
+            Genesis genesis,
+            Storage vault,
+            Checkpoint checkpoint,
+            Cadence cadence,
+            Lineage lineage,
+            Supplier<KeptCells> cells,
+            Runnable free) {
         State state;
         try {
             state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount(), cells.get());

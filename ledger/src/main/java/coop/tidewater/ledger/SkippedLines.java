@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.function.LongPredicate;
 import coop.tidewater.ledger.lines.LineStretch;
 import coop.tidewater.ledger.snapshot.Arrears.Unlined;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -23,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -81,8 +81,10 @@ final class SkippedLines {
         long accounts = state.certifiedSummary().accounts().count();
         for (long first = 0; first < accounts; first += ACCOUNTS_PER_BATCH) {
             var chains = new Run.Builder(Table.SKIPPED_CHAINS);
-            long[] changed = LongStream.range(first, Math.min(accounts, first + ACCOUNTS_PER_BATCH)).filter(mayHaveChanged).toArray();
- List<LineChain> all = LongStream.of(changed)
+            long[] changed = LongStream.range(first, Math.min(accounts, first + ACCOUNTS_PER_BATCH))
+                    .filter(mayHaveChanged)
+                    .toArray();
+            List<LineChain> all = LongStream.of(changed)
                     .parallel()
                     .mapToObj(state::linesWhileIdle)
                     .toList();

@@ -1,16 +1,14 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.state.Salt;
-import coop.tidewater.ledger.state.State;
-import coop.tidewater.ledger.state.KeptCells;
-import java.util.function.LongPredicate;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restoration;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.snapshot.Staging;
+import coop.tidewater.ledger.state.KeptCells;
 import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.Genesis;
@@ -18,11 +16,13 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +123,9 @@ final class StateHolder {
         }
         Optional<State> inMemory = toOverwrite();
         if (inMemory.isPresent()) {
-            books().chain().undoUncertified(vault.history().lineageAfter(certified().header()).newest());
+            books().chain()
+                    .undoUncertified(
+                            vault.history().lineageAfter(certified().header()).newest());
         }
         // Nobody has checked the certificate that came with a block which this ledger had already.
         Anchor own = certified();
@@ -186,10 +188,12 @@ final class StateHolder {
         }
         dropState();
         Optional<KeptCells> cells = old.map(State::leaveCells);
-        stagedBy.ifPresent(earlier -> inPlace.takeOver(earlier, records -> cells.ifPresent(kept -> kept.overwrite(records))));
+        stagedBy.ifPresent(
+                earlier -> inPlace.takeOver(earlier, records -> cells.ifPresent(kept -> kept.overwrite(records))));
         try {
             inPlace.take(PieceId.manifestOf(header), staged.manifest());
-            Manifest whole = inPlace.result().orElseThrow(() -> StoreException.damaged("a staged snapshot is not whole"));
+            Manifest whole =
+                    inPlace.result().orElseThrow(() -> StoreException.damaged("a staged snapshot is not whole"));
             arriveAt(new Target(staged.block(), staged.changes(), inPlace), whole.summary(), cells);
         } catch (RuntimeException e) {
             cells.ifPresent(KeptCells::close);
@@ -206,7 +210,9 @@ final class StateHolder {
         Checkpoint checkpoint = last.restoredTo(goal.block, summary.posts().count());
         vault.disk().drain();
         Lineage lineage = vault.history().lineageAfter(goal.block.header(), goal.changes);
-        LoadedState loaded = cells.flatMap(kept -> LoadedState.around(kept, genesis, vault, checkpoint, cadence, lineage)).or(() -> LoadedState.open(genesis, vault, checkpoint, cadence, lineage))
+        LoadedState loaded = cells.flatMap(
+                        kept -> LoadedState.around(kept, genesis, vault, checkpoint, cadence, lineage))
+                .or(() -> LoadedState.open(genesis, vault, checkpoint, cadence, lineage))
                 .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
         var batch = new Batch();
         History.save(goal.block, goal.changes, batch);

@@ -1,16 +1,23 @@
 package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A ledger that was away is sent only what has changed of the accounts. */
 class ReturningLedgerTest {
     private static final Cadence EACH_BLOCK = new Cadence(1, 1, 1, 1);
+    private static final Cadence SELDOM = new Cadence(1, 7, 1 << 20, 1 << 30);
     private static final int MEMBERS = 3_000;
 
     private final Town town = new Town();
@@ -68,6 +76,70 @@ class ReturningLedgerTest {
                 old -> accountBytesToRestore(Ledger.open(history.town.genesis, old, Runnable::run, EACH_BLOCK)));
     }
 
+    /** Memory is then ahead of the disk. Both must arrive at the state, and the disk is not read for that. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void soTheyDoBetweenCheckpointsAndWithBlocksThatAreNotCertified(long seed) {
+        var history = new RandomHistory(seed, 80);
+        donor = Ledger.open(history.town.genesis, history.town.founded.copy(), Runnable::run, EACH_BLOCK);
+        while (donor.applied().height() < history.blocks()) {
+            donor.certify(Town.certified(history.applyNext(donor)));
+        }
+        List<Block> blocks = donor.blocks(1, Long.MAX_VALUE);
+
+        for (int certified = 1; certified + 2 < blocks.size(); certified += 3) {
+            MemoryStore disk = history.town.founded.copy();
+            Ledger ledger = Ledger.open(history.town.genesis, disk, Runnable::run, SELDOM);
+            blocks.subList(0, certified + 2).forEach(ledger::replay);
+            blocks.subList(0, certified).forEach(block -> ledger.certify(block.certified()));
+            accountBytesToRestore(ledger);
+
+            Ledger restarted = Ledger.open(history.town.genesis, disk);
+            assertThat(restarted.hasState()).isTrue();
+            assertThat(restarted.certified()).isEqualTo(donor.certified());
+        }
+    }
+
+    @Test
+    void itOverwritesItsCellsAndTheirOldReadersAreTurnedAway() {
+        pay(300);
+        var scanned = new ArrayList<Object>();
+        MemoryStore disk = founded.copy();
+        var watched = (Store) Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("scan")) {
+                        scanned.add(arguments[0]);
+                    }
+                    return method.invoke(disk, arguments);
+                });
+        Ledger ledger = Ledger.open(genesis, watched, Runnable::run, EACH_BLOCK);
+        State old = ledger.books().state();
+        scanned.clear();
+
+        accountBytesToRestore(ledger);
+
+        assertThat(scanned).doesNotContain(Table.SPACES, Table.ACCOUNTS);
+        assertThatThrownBy(() -> old.certifiedAccount(0)).isInstanceOf(NotHeldException.class);
+        assertThat(old.keys().keyThroughout(old.keys().span(), 0)).isNull();
+    }
+
+    @Test
+    void itThenPatchesOthersRightlyFromBeforeAndAfterItsSnapshot() {
+        Ledger early = open(founded.copy());
+        Ledger late = open(founded.copy());
+        Ledger returned = open(founded.copy());
+        pay(300);
+        accountBytesToRestore(early);
+        pay(70);
+        accountBytesToRestore(late);
+        accountBytesToRestore(returned);
+        donor = returned;
+        pay(30);
+
+        assertThat(accountBytesToRestore(early)).isGreaterThan(MEMBERS * 60);
+        assertThat(accountBytesToRestore(late)).isBetween(30 * 50, MEMBERS + 30 * 85);
+    }
+
     /** A changed patch may mean the same, so it is enough that the ledger arrives at the state. */
     @Test
     void noPatchWithAChangedByteMisleadsIt() {
@@ -95,7 +167,8 @@ class ReturningLedgerTest {
 
     private void restore(Ledger ledger, BiConsumer<PieceId, byte[]> beforeEachPatch) {
         ledger.restore(
-                donor.snapshots().getFirst(), donor.epochChanges(ledger.roster().epoch(), Integer.MAX_VALUE));
+                donor.snapshots().getFirst(),
+                donor.epochChanges(ledger.certified().header().nextEpoch(), Integer.MAX_VALUE));
         while (ledger.isRestoring()) {
             List<PieceId> wanted = ledger.takeShortfall().pieces();
             assertThat(wanted).isNotEmpty();

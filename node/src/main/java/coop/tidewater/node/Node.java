@@ -1,6 +1,5 @@
 package coop.tidewater.node;
 
-import java.util.concurrent.Executor;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -39,6 +38,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,8 +179,7 @@ public final class Node implements AutoCloseable {
         // On a full machine it would get a third of a core like any other, and a node that is behind would stay so.
         Executor applierThread = threads.start("applier");
         platform.favour(applierThread);
-        var applier =
-                new Applier(applierThread, ledger, signatures, log, logAhead, loop, connections::certified);
+        var applier = new Applier(applierThread, ledger, signatures, log, logAhead, loop, connections::certified);
 
         var notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);

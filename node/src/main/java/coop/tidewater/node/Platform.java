@@ -1,6 +1,5 @@
 package coop.tidewater.node;
 
-import java.util.concurrent.Executor;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.NodeConfig;
@@ -10,6 +9,7 @@ import coop.tidewater.replica.host.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
 

@@ -1,6 +1,5 @@
 package coop.tidewater.node;
 
-import java.util.concurrent.Executor;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.SystemDoorClock;
 import coop.tidewater.node.api.request.DoorClock;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;

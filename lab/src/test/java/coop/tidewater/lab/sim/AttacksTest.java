@@ -1,14 +1,12 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.ledger.snapshot.LeanBody;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Answers;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.ledger.snapshot.LeanBody;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.BlsShare;
@@ -18,6 +16,8 @@ import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;

@@ -1,14 +1,15 @@
 package coop.tidewater.ledger.snapshot;
 
 import coop.tidewater.ledger.state.ChangeStamps;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
-import java.util.stream.IntStream;
-import java.util.List;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.StateTable;
 import java.util.Arrays;
-import coop.tidewater.ledger.store.Run;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.ledger.state.State;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * One piece of the good state's accounts, as memory has them. Of a chunk, only the records that differ are hashed, staged and written.
  *
@@ -16,7 +17,8 @@ import coop.tidewater.ledger.state.State;
  */
 record HeldAccounts(State state, Run records, List<ChangeStamps.Unchanged> sinceCheckpoint) {
     static HeldAccounts of(PieceId id, Restoration.GoodState good, State state) {
-        Run records = state.accountsWhileIdle(HotTable.firstKeyOf(id.number()) + id.offset(), HotTable.firstKeyOf(id.number() + 1));
+        Run records = state.accountsWhileIdle(
+                HotTable.firstKeyOf(id.number()) + id.offset(), HotTable.firstKeyOf(id.number() + 1));
         return new HeldAccounts(state, records, state.unchangedSince(good.height(), records));
     }
 
@@ -41,8 +43,12 @@ record HeldAccounts(State state, Run records, List<ChangeStamps.Unchanged> since
     private boolean has(Run chunk, int i) {
         return i < records.size()
                 && Arrays.equals(
-                        records.values(), records.start(i), records.start(i) + records.length(i),
-                        chunk.values(), chunk.start(i), chunk.start(i) + chunk.length(i));
+                        records.values(),
+                        records.start(i),
+                        records.start(i) + records.length(i),
+                        chunk.values(),
+                        chunk.start(i),
+                        chunk.start(i) + chunk.length(i));
     }
 
     /** @param onDisk fills the blanks. Those that it lacks are left out */

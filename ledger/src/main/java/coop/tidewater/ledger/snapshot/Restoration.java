@@ -1,9 +1,7 @@
 package coop.tidewater.ledger.snapshot;
 
-import java.util.Deque;
-import coop.tidewater.ledger.state.State;
-import java.util.function.Consumer;
 import coop.tidewater.ledger.state.MissingPages;
+import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Shredder;
@@ -21,15 +19,16 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -191,7 +190,8 @@ public final class Restoration {
                 Function<byte[], Optional<PageRef>> rootOf =
                         record -> Decoder.whole(record, kind.table().decoder()).rootPage();
                 var roots = new TreeMap<Long, PageRef>();
-                IntStream.range(0, records.size()).filter(i -> records.length(i) > 0)
+                IntStream.range(0, records.size())
+                        .filter(i -> records.length(i) > 0)
                         .filter(i -> kind != Owner.Kind.ACCOUNT
                                 || Account.hasTree(new Decoder(records.values(), records.start(i), records.length(i))))
                         .forEach(
@@ -237,12 +237,16 @@ public final class Restoration {
         Optional<HeldAccounts> held = heldOf(id);
         byte[] chunk = asked.equals(id)
                 ? bytes
-                : ChunkPatch.apply(bytes, held.map(HeldAccounts::records).orElseGet(() -> goodPiece(id)), HotTable.firstKeyOf(id.number()) + id.offset());
+                : ChunkPatch.apply(
+                        bytes,
+                        held.map(HeldAccounts::records).orElseGet(() -> goodPiece(id)),
+                        HotTable.firstKeyOf(id.number()) + id.offset());
         return takeChunk(id, Decoder.whole(chunk, in -> Chunk.decode(id, in)), held);
     }
 
     private Optional<HeldAccounts> heldOf(PieceId id) {
-        return inMemory.filter(_ -> id.kind() == PieceId.Kind.ACCOUNTS).map(state -> HeldAccounts.of(id, onDisk.orElseThrow(), state));
+        return inMemory.filter(_ -> id.kind() == PieceId.Kind.ACCOUNTS)
+                .map(state -> HeldAccounts.of(id, onDisk.orElseThrow(), state));
     }
 
     private Run goodPiece(PieceId id) {
@@ -257,13 +261,17 @@ public final class Restoration {
             install(id, chunk.records());
             return true;
         }
-        Run records = id.kind() == PieceId.Kind.ACCOUNTS ? HeldAccounts.filled(chunk.records(), goodPiece(id)) : chunk.records();
+        Run records = id.kind() == PieceId.Kind.ACCOUNTS
+                ? HeldAccounts.filled(chunk.records(), goodPiece(id))
+                : chunk.records();
         return takeChunk(id, new Chunk(records, chunk.laterLeaves()), heldOf(id));
     }
 
     private void install(PieceId id, Run records) {
         int end = id.offset() + records.size();
-        long count = HotTable.of(id.kind()).extentIn(Objects.requireNonNull(manifest).summary()).count();
+        long count = HotTable.of(id.kind())
+                .extentIn(Objects.requireNonNull(manifest).summary())
+                .count();
         if (end < Math.min(HotTable.PIECE_RECORDS, count - HotTable.firstKeyOf(id.number()))) {
             unsought.addFirst(id.at(end));
         }
@@ -284,14 +292,16 @@ public final class Restoration {
     private void writeAccounts() {
         if (unwritten.size() > 0) {
             Run accounts = unwritten.build();
-            unwritten = Run.Builder.ofExactly(Table.ACCOUNTS, accounts.size(), accounts.values().length + Chunk.FULL_BYTES);
+            unwritten =
+                    Run.Builder.ofExactly(Table.ACCOUNTS, accounts.size(), accounts.values().length + Chunk.FULL_BYTES);
             staging.submit(accounts);
             alsoWritten.accept(accounts);
         }
     }
 
     private boolean takeChunk(PieceId id, Chunk chunk, Optional<HeldAccounts> held) {
-        List<Hash> own = held.map(accounts -> accounts.leavesOf(chunk.records())).orElseGet(() -> HotTable.of(id.kind()).leavesOf(chunk.records()));
+        List<Hash> own = held.map(accounts -> accounts.leavesOf(chunk.records()))
+                .orElseGet(() -> HotTable.of(id.kind()).leavesOf(chunk.records()));
         List<Hash> leaves = provedLeaves.get(id);
         if (leaves == null) {
             leaves = Stream.concat(own.stream(), chunk.laterLeaves().stream()).toList();

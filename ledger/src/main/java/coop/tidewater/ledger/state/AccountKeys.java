@@ -92,7 +92,9 @@ final class AccountKeys implements KeyBook {
             byte[] key = accounts.certifiedKeyWithoutLock(account);
             NavigableMap<Long, byte[]> replaced = replacedKeys.isEmpty() ? null : replacedKeys.get(account);
             Map.Entry<Long, byte[]> next = replaced == null ? null : replaced.higherEntry(blocks.firstHeight());
-            if (isClosed || blocks.firstHeight() < span.firstHeight() || (next != null && next.getKey() <= blocks.lastHeight())) {
+            if (isClosed
+                    || blocks.firstHeight() < span.firstHeight()
+                    || (next != null && next.getKey() <= blocks.lastHeight())) {
                 return null;
             }
             return next == null ? key : next.getValue();

@@ -81,8 +81,8 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
                 throw new NotHeldException("its state");
             }
             visitor.accept(records);
- load(records);
- });
+            load(records);
+        });
         awaitHashing();
         stamps.advance();
     }

@@ -1,16 +1,17 @@
 package coop.tidewater.ledger.state;
 
-import java.util.LinkedHashMap;
-import coop.tidewater.ledger.store.Table;
-import java.util.concurrent.ForkJoinTask;
-import java.util.BitSet;
-import coop.tidewater.ledger.tree.OffHeap;
+import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.StateTable;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import coop.tidewater.ledger.store.Run;
+import java.util.concurrent.ForkJoinTask;
+
 /**
  * What a state has in memory, apart from any state. It is loaded from the disk; or it is left by a state that a snapshot replaces, and
  * then overwritten with what differs. Nothing is known of it until a {@link State} has compared its root.
@@ -25,7 +26,8 @@ public final class KeptCells implements AutoCloseable {
     /** @throws NotHeldException if a table has gaps */
     public KeptCells(Store store, OffHeap memory) {
         this.memory = memory;
-        ForkJoinTask<PageCache> loadingPages = ForkJoinTask.adapt(() -> TreePages.load(store)).fork();
+        ForkJoinTask<PageCache> loadingPages =
+                ForkJoinTask.adapt(() -> TreePages.load(store)).fork();
         var marks = new MarkIndex.Marks(Account::openingMark);
         try {
             StateTable.ALL.stream()

@@ -81,8 +81,10 @@ public final class TreePages implements Records.Pages {
                     byte[] page = some.value(i);
                     cache.put(some.key(i), TreePage.hashOf(page), page);
                 }
-                from = some.key(some.size() - 1) + 1; } }
- return cache;
+                from = some.key(some.size() - 1) + 1;
+            }
+        }
+        return cache;
     }
 
     /** If so, there is nothing to fetch ahead. */

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.sync;
 
-import coop.tidewater.ledger.snapshot.PieceId;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
@@ -13,6 +12,7 @@ import static coop.tidewater.replica.Tuning.SMOOTHING;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.UNCHECKED_BYTES;
 
+import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.replica.fetch.Fetcher;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.TokenBucket;
@@ -86,7 +86,8 @@ public final class Downloader {
             case Message.AskSkipped block -> peer -> peer.height() >= block.height();
             case Message.AskChains chains -> peer -> peer.height() >= chains.lastHeight();
             case Message.AskEpochs epochs -> peer -> peer.epoch() > epochs.fromEpoch();
-            case Message.AskPiece piece when piece.id().kind() != PieceId.Kind.POSTS -> peer -> peer.height() >= snapshotHeight;
+            case Message.AskPiece piece
+            when piece.id().kind() != PieceId.Kind.POSTS -> peer -> peer.height() >= snapshotHeight;
             case Message.AskPiece _, Message.AskOffer _, Message.AskAddresses _, Message.AskHistory _ -> _ -> true;
         };
     }

@@ -1,17 +1,8 @@
 package coop.tidewater.replica.sync;
 
-import coop.tidewater.protocol.crypto.Signature;
-import org.junit.jupiter.params.ParameterizedTest;
-import coop.tidewater.protocol.event.Payload;
-import coop.tidewater.protocol.event.Item;
-import org.junit.jupiter.params.provider.CsvSource;
-import coop.tidewater.hashgraph.OrderedRound;
-import coop.tidewater.replica.Tuning;
-import coop.tidewater.protocol.event.Slot;
-import java.util.Collections;
-import coop.tidewater.protocol.event.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -19,18 +10,27 @@ import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.ReplayLimit;
 import coop.tidewater.replica.host.ReplicaSettings;
 import coop.tidewater.replica.wire.Message;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node is 600 blocks behind. The first peer that it asks is a liar, whose every answer comes with junk that would fill the room for blocks that cannot be checked yet. */
 class BlockSyncTest {
@@ -97,7 +97,11 @@ class BlockSyncTest {
 
     private void orderFromTheLog(long round) {
         Event event = Event.create(
-                Hash.ZERO, node.lineage.id(), new Slot(1, round, 0), List.of(), 0,
+                Hash.ZERO,
+                node.lineage.id(),
+                new Slot(1, round, 0),
+                List.of(),
+                0,
                 Payload.of(Collections.nCopies(Tuning.LONG_ROUND_ITEMS, new Item(new byte[] {1}))),
                 _ -> Signature.of(new byte[Signature.BYTES]));
         certifier.recovered(List.of(event));

@@ -54,10 +54,6 @@ class CatchUpTest {
         assertThat(snapshots).isEqualTo(expected);
     }
 
-    
-
-    
-
     @Test
     void orItIsToKeepEveryBlock() {
         catchUp = new CatchUp(ReplayLimit.ARCHIVE.withAccounts(100_000));
