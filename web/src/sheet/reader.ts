@@ -98,7 +98,7 @@ export async function readSheet<Name extends string, T>(
   const body = at(header, () => new Body(kind, header, lines.slice(top + 1), separator, unit, decimalMark));
   // Sorting a sheet may move its header down among the rows.
   for (const line of lines.slice(0, top))
-    at(line, () => demand(!body.isRow(line), "a row is above the names of the columns"));
+    at(line, () => demand(body.headsTheAmounts(line) || !body.isRow(line), "a row is above the names of the columns"));
   const rows = lines
     .slice(top + 1)
     .flatMap((line) => at(line, () => (body.takes(line) ? [rowOf(body.rowOf(line))] : [])));
@@ -198,6 +198,11 @@ class Body<Name extends string> {
       this.#hasSoughtMark = true;
     }
     return this.mark;
+  }
+
+  /** Its word must be longer than "none", which may stand for an amount. */
+  headsTheAmounts(line: SheetLine): boolean {
+    return !this.kind.key && /^\p{L}\D{4,}$/u.test(this.cell(line, this.kind.summed));
   }
 
   isRow(line: SheetLine): boolean {

@@ -18,7 +18,10 @@ final class SheetBody {
     private static final Pattern TOTAL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum|summe|gesamt):?");
     private static final Pattern LONG_TOTAL =
             Pattern.compile("(?i)(grand |sub-?)?totals?:? (\\(|\\d|of |for |members|balance).*");
-    private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\D*\\d+(\\.\\d{3})*");
+    /** Longer than "none", which may stand for an amount. */
+private static final Pattern HEADING = Pattern.compile("\\p{L}\\D{4,}");
+
+private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\D*\\d+(\\.\\d{3})*");
     private static final Pattern AFTER_A_COMMA = Pattern.compile("\\d{1,3}(\\.\\d+)?[)\\p{Sc}\\p{Zs}]*");
 
     private final SheetKind kind;
@@ -59,7 +62,8 @@ final class SheetBody {
     void requireTitle(SheetLine above) {
         boolean isLone = kind.key().isEmpty()
                 && above.cells().stream().filter(cell -> !cell.isEmpty()).count() == 1;
-        require(isLone || !isRow(above), "line " + above.number() + ": a row is above the names of the columns");
+        boolean headsTheAmounts = kind.key().isEmpty() && kind.summed().filter(column -> HEADING.matcher(cell(above, column)).matches()).isPresent();
+require(isLone || headsTheAmounts || !isRow(above), "line " + above.number() + ": a row is above the names of the columns");
     }
 
     /** Empty for a total, and for the header of another page. */
