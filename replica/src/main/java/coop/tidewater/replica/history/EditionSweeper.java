@@ -30,6 +30,16 @@ final class EditionSweeper {
         this.clock = clock;
     }
 
+    /** While so, none of that period's files may be deleted. */
+boolean awaitsAHeadOf(long number) {
+    if (!shelf.canReadHeadsOf(number)
+            && clock.nowMillis() - unreadableSinceMillis.computeIfAbsent(number, _ -> clock.nowMillis()) < UNREADABLE_PATIENCE_MILLIS) {
+        return true;
+    }
+    unreadableSinceMillis.remove(number);
+    return false;
+}
+
     /**
      * It holds the sealed edition. Any other goes only if that was sealed after it was begun, or after a rescue that it is older than. So
      * none goes merely because this ledger does not know it yet, or any more.
@@ -37,13 +47,10 @@ final class EditionSweeper {
      * @return false if it is to be called again
      */
     boolean dropOtherEditions(long number, Period.Seal seal) {
-        if (!shelf.canReadHeadsOf(number)
-                && clock.nowMillis() - unreadableSinceMillis.computeIfAbsent(number, _ -> clock.nowMillis())
-                        < UNREADABLE_PATIENCE_MILLIS) {
-            return false;
-        }
-        unreadableSinceMillis.remove(number);
-        Committee committee = state.lineage().newest();
+        if (awaitsAHeadOf(number)) {
+return false;
+}
+Committee committee = state.lineage().newest();
         SortedMap<Hash, ShardShelf.Head> heads = shelf.headsOf(number);
         if (heads.containsKey(seal.digest())) {
             heads.entrySet()

@@ -90,7 +90,8 @@ public final class Reconciler {
             return certifies.test(block);
         });
         this.survey = new ShelfSurvey(self, shelf);
-        this.remains = new RemainsEraser(stripes, survey, clock);
+        this.sweeper = new EditionSweeper(state, shelf, clock);
+this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
         var mender = new Mender(stripes, effects, remains, random);
         this.tools = new PeriodTask.Tools(
                 stripes,
@@ -101,7 +102,7 @@ public final class Reconciler {
                 clock,
                 () -> clock.nowMillis() - textsMovedMillis > LOST_TEXT_PATIENCE_MILLIS);
         this.audit = new PeerAudit(stripes, random);
-        this.sweeper = new EditionSweeper(state, shelf, clock);
+        
         // Or a node that is often restarted would read the same periods every time.
         this.scrubbed = random.nextInt(Integer.MAX_VALUE);
         this.unhinderedMillis = clock.nowMillis();

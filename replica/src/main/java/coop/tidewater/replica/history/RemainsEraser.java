@@ -49,7 +49,8 @@ final class RemainsEraser {
     private final SealingView state;
     private final ShardShelf shelf;
     private final ShelfSurvey survey;
-    private final Clock clock;
+    private final EditionSweeper sweeper;
+private final Clock clock;
     private final Map<Long, Watch> watches = new HashMap<>();
 
     /** The lost periods that have been probed since their texts were last looked at. */
@@ -58,7 +59,8 @@ final class RemainsEraser {
     private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
     private long last;
 
-    RemainsEraser(Stripes stripes, ShelfSurvey survey, Clock clock) {
+    RemainsEraser(Stripes stripes, ShelfSurvey survey, EditionSweeper sweeper, Clock clock) {
+this.sweeper = sweeper;
         this.stripes = stripes;
         this.state = stripes.state();
         this.shelf = stripes.shelf();
@@ -140,7 +142,9 @@ final class RemainsEraser {
         shelf.headsOf(number).forEach((digest, head) -> editions.put(digest, head.contents()));
         watch.contents.ifPresent(found -> editions.put(found.claim().digest(), found));
         watch.contents = Optional.empty();
-        shelf.keepOnly(number, editions.values());
+        if (!sweeper.awaitsAHeadOf(number)) {
+shelf.keepOnly(number, editions.values());
+}
         editions.values().forEach(this::erase);
     }
 
