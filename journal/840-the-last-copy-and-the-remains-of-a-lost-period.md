@@ -38,3 +38,4 @@ where only a period's blocks are lost, seats would otherwise rebuild them for ea
 ## The ten minutes
 
 An edition whose head cannot be read was to go after ten minutes. They were counted from the start of the work on its period, so after a long repair one read error deleted it at once.
+The remains of a lost period now get the same wait. At first they did not, and one read error at each of the last two holders deleted them.

@@ -469,7 +469,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [history-13](history-13-a-killed-audit.md) A killed audit left erased texts in the data folder for good
 - [history-14](history-14-blocks-wait-for-long-texts.md) A returning node's blocks waited for long texts, and it fetched each text again and again
 - [history-16](history-16-a-liar-blocks-a-removal.md) A seat that held no shards blocked the removal of another, and admissions outran the coding
-- [history-15](history-15-long-texts-on-thin-links.md) **Open.** On thin links that are full, the last page of long texts can take over two minutes
+- [history-15](history-15-long-texts-on-thin-links.md) On thin links that are full, the last page of long texts could take over two minutes
 - [known-1](known-1-pages-in-31-bits.md) The count of pages ended at 2^31, and the heap grew by 400 MB a year
 - [known-2](known-2-an-undeclared-rollback.md) A machine that is rolled back in a stall, undeclared, forks and is convicted
 - [known-3](known-3-an-enemy-that-reads-and-delays.md) An enemy that both reads tickets and delays honest witnesses keeps an election open. Open

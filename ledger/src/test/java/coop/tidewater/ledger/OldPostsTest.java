@@ -178,8 +178,12 @@ class OldPostsTest {
         assertThat(fetch(ledger, donor, shortfall.urgent())).isLessThan(10_000);
         follow(ledger, donor, 11);
         fetch(ledger, donor, shortfall.pieces());
-        assertThat(fetch(ledger, donor, ledger.takeShortfall().pieces())).isBetween(70_000, 80_000);
-        assertThat(fetch(ledger, donor, ledger.takeShortfall().pieces())).isBetween(40_000, 50_000);
+        assertThat(fetch(ledger, donor, ledger.takeShortfall().pieces())).isBetween(30_000, 40_000);
+        List<PieceId> rests = ledger.takeShortfall().pieces();
+        byte[] forged = donor.piece(rests.getFirst()).orElseThrow();
+        forged[forged.length / 4] ^= 1;
+        assertThat(ledger.take(rests.getFirst(), forged)).isEqualTo(Delivery.FORGED);
+        assertThat(fetch(ledger, donor, rests)).as("without the records again").isBetween(80_000, 81_000);
         post.run();
         follow(ledger, donor, 12);
 

@@ -19,9 +19,9 @@ final class SheetBody {
     private static final Pattern LONG_TOTAL =
             Pattern.compile("(?i)(grand |sub-?)?totals?:? (\\(|\\d|of |for |members|balance).*");
     /** Longer than "none", which may stand for an amount. */
-private static final Pattern HEADING = Pattern.compile("\\p{L}\\D{4,}");
+    private static final Pattern HEADING = Pattern.compile("\\p{L}\\D{4,}");
 
-private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\D*\\d+(\\.\\d{3})*");
+    private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\D*\\d+(\\.\\d{3})*");
     private static final Pattern AFTER_A_COMMA = Pattern.compile("\\d{1,3}(\\.\\d+)?[)\\p{Sc}\\p{Zs}]*");
 
     private final SheetKind kind;
@@ -62,8 +62,13 @@ private static final Pattern BEFORE_A_COMMA = Pattern.compile("\\D*\\d+(\\.\\d{3
     void requireTitle(SheetLine above) {
         boolean isLone = kind.key().isEmpty()
                 && above.cells().stream().filter(cell -> !cell.isEmpty()).count() == 1;
-        boolean headsTheAmounts = kind.key().isEmpty() && kind.summed().filter(column -> HEADING.matcher(cell(above, column)).matches()).isPresent();
-require(isLone || headsTheAmounts || !isRow(above), "line " + above.number() + ": a row is above the names of the columns");
+        boolean headsTheAmounts = kind.key().isEmpty()
+                && kind.summed()
+                        .filter(column -> HEADING.matcher(cell(above, column)).matches())
+                        .isPresent();
+        require(
+                isLone || headsTheAmounts || !isRow(above),
+                "line " + above.number() + ": a row is above the names of the columns");
     }
 
     /** Empty for a total, and for the header of another page. */

@@ -8,7 +8,6 @@ import coop.tidewater.replica.host.Counters.Mark;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds that once failed. A seed's run changes with the code, and may no longer meet its bug. Its plan must stay the same,
@@ -147,12 +146,9 @@ class FailedSeedsTest {
         passes(RandomPlan.of(73_002_524, Edition.NEWEST), "8.465 s to 9.229 s");
     }
 
-    /** About one seed in twenty misses the deadline, and which do changes with the code. So it goes on until one has. */
+    /** See journal/history-15. */
     @Test
     @Tag("long")
-    @ExpectedToFail(
-            value = "history-15: full links leave too little for long texts",
-            withExceptions = AssertionError.class)
     void andUnderOtherSeedsTheirTextsComeInTime() {
         Plan plan = RandomPlan.of(73_002_524, Edition.NEWEST);
         for (long seed = 1; seed <= 256; seed++) {

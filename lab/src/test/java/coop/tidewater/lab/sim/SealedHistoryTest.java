@@ -359,21 +359,21 @@ class SealedHistoryTest {
     }
 
     @Test
-void aReadErrorThatPassesDoesNotCostTheRemainsOfALostPeriod() {
-    ShardedNetwork network = withHistory(7, 0);
-    loseAllButTwoFrom(0, network);
-    network.erase(POST);
-    List<String> remains = network.peers.get(0).shards.names();
+    void aReadErrorThatPassesDoesNotCostTheRemainsOfALostPeriod() {
+        ShardedNetwork network = withHistory(7, 0);
+        loseAllButTwoFrom(0, network);
+        network.erase(POST);
+        List<String> remains = network.peers.get(0).shards.names();
 
-    network.peers.headMap(2).values().forEach(peer -> peer.shards.setUnreadable(name -> name.startsWith("0/0-")));
-    network.peers.headMap(2).values().forEach(peer -> peer.start(peer.store));
-    pass(65, network);
+        network.peers.headMap(2).values().forEach(peer -> peer.shards.setUnreadable(name -> name.startsWith("0/0-")));
+        network.peers.headMap(2).values().forEach(peer -> peer.start(peer.store));
+        pass(65, network);
 
-    assertThat(network.peers.get(0).shards.names()).containsAll(remains);
-}
+        assertThat(network.peers.get(0).shards.names()).containsAll(remains);
+    }
 
-@Test
-void noRepairBringsAnErasedTextBackWhereOnlyTheBlocksOfItsPeriodAreLost() {
+    @Test
+    void noRepairBringsAnErasedTextBackWhereOnlyTheBlocksOfItsPeriodAreLost() {
         ShardedNetwork network = withHistory(7, 0);
         network.run(20_000);
         String bodies = firstPeriods(network, Section.Kind.BODIES).nameOf(0).toString();

@@ -11,6 +11,9 @@ import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,8 +38,11 @@ public final class Backfill {
     /** So many bytes of texts hold up the records no longer than a second question would. */
     private static final int SHORT_TEXTS_BYTES = 32 << 10;
 
-    /** An answer ends with the text that reaches this. A thin link carries that before the next peer is asked, and it is kept at once. */
-    private static final int FULL_ANSWER_BYTES = 64 << 10;
+    /** The texts of a usual page, which come in one answer. */
+    private static final int USUAL_TEXTS_BYTES = 64 << 10;
+
+    /** Any other answer ends with the text that reaches this. A thin link carries that before the next peer is asked for the same. */
+    private static final int FULL_ANSWER_BYTES = 24 << 10;
 
     /** On full links each peer can spare only a little, so a page of long texts comes from several. */
     private static final int MAX_QUESTIONS_PER_PAGE = 4;
@@ -63,29 +69,48 @@ public final class Backfill {
                 && page.posts().stream().mapToInt(whole -> whole.body().length).sum() <= SHORT_TEXTS_BYTES) {
             return page.bytes();
         }
+        boolean isUsual = wantedBytesIn(id, page) <= USUAL_TEXTS_BYTES;
         var sent = new ArrayList<WholePost>();
         int bytes = 0;
         for (WholePost whole : page.posts()) {
             sent.add(
-                    bytes < FULL_ANSWER_BYTES && wants(id, whole)
+                    (isUsual || bytes < FULL_ANSWER_BYTES) && wants(id, whole)
                             ? whole
                             : new WholePost(whole.number(), whole.post(), new byte[0]));
             bytes += sent.getLast().body().length;
         }
-        return new WholePage(sent).bytes();
+        return id.hasRecords()
+                ? new Encoder()
+                        .list(sent, (whole, out) -> out.bytes(whole.body()))
+                        .toBytes()
+                : new WholePage(sent).bytes();
+    }
+
+    /** Empty if it has only texts, and this node no longer has their records. */
+    private Optional<WholePage> pageIn(byte[] answer, PieceId id) {
+        if (!id.hasRecords()) {
+            return Optional.of(WholePage.fromBytes(id.number(), answer));
+        }
+        List<byte[]> texts =
+                Decoder.whole(answer, in -> in.list(Post.PER_PAGE, each -> each.bytes(Post.MAX_BODY_BYTES)));
+        MalformedException.require(texts.size() == id.offset(), "a page has another number of texts");
+        return state.certifiedPosts()
+                .beginningOf(id.number(), id.offset(), id.root())
+                .map(own -> new WholePage(own.posts().stream()
+                        .map(whole -> new WholePost(
+                                whole.number(), whole.post(), texts.get((int) (whole.number() % Post.PER_PAGE))))
+                        .toList()));
     }
 
     private static boolean wants(PieceId id, WholePost whole) {
         return Collections.binarySearch(id.wanted(), whole.number() % Post.PER_PAGE) >= 0;
     }
 
-    /** Only then may it leave out a wanted text that is not erased. */
-    private static boolean isFull(PieceId id, WholePage answer) {
-        return answer.posts().stream()
-                        .filter(whole -> wants(id, whole))
-                        .mapToInt(whole -> whole.body().length)
-                        .sum()
-                >= FULL_ANSWER_BYTES;
+    private static int wantedBytesIn(PieceId id, WholePage page) {
+        return page.posts().stream()
+                .filter(whole -> wants(id, whole))
+                .mapToInt(whole -> whole.body().length)
+                .sum();
     }
 
     private long firstPage() {
@@ -143,7 +168,11 @@ public final class Backfill {
         if (questions == null || !questions.contains(id)) {
             return Delivery.SURPLUS;
         }
-        WholePage page = WholePage.fromBytes(id.number(), bytes);
+        WholePage page = pageIn(bytes, id).orElse(null);
+        if (page == null) {
+            asked.remove(id.number());
+            return Delivery.SURPLUS;
+        }
         if (page.posts().size() != id.offset() || !page.tree().root().equals(id.root()) || !page.hasOnlyTrueBodies()) {
             return Delivery.FORGED;
         }
@@ -163,7 +192,8 @@ public final class Backfill {
         boolean bringsRecords = missing.lacksRecords(id.number());
         save(id.number(), bringsRecords ? Optional.of(page) : Optional.empty(), brought, lacking.isEmpty());
         List<Long> left = id.wanted().stream().filter(lacking::contains).toList();
-        if (!bringsRecords && !left.isEmpty() && !isFull(id, page)) {
+        if (!bringsRecords && !left.isEmpty() && wantedBytesIn(id, page) < FULL_ANSWER_BYTES) {
+            // Only a full answer may leave out a wanted text that is not erased.
             return Delivery.STRIPPED;
         }
         questions.remove(id);
@@ -175,12 +205,10 @@ public final class Backfill {
     }
 
     private void askForTheRest(PieceId answered, List<Long> left, List<PieceId> questions) {
-        int perAnswer = Math.max(1, answered.wanted().size() - left.size());
-        int parts = Math.clamp(left.size() / perAnswer, 1, MAX_QUESTIONS_PER_PAGE - questions.size());
+        int parts = MAX_QUESTIONS_PER_PAGE - questions.size();
         left.stream()
                 .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(left.size(), parts))))
-                .map(some ->
-                        new PieceId(answered.kind(), answered.number(), answered.root(), answered.offset(), some, 0))
+                .map(answered::onlyTheTextsAt)
                 .forEach(rest -> {
                     questions.add(rest);
                     rests.add(rest);

@@ -19,8 +19,10 @@ import java.util.stream.Gatherers;
  * @param offset how many of the piece's records to leave out, since they came in earlier {@linkplain Chunk chunks}
  * @param wanted ascending: the keys of the trees' pages, or the places of the posts whose texts the node lacks
  * @param firstMissed for accounts: the height after the state that the node holds, if it wants a {@link ChunkPatch}; or 0
+ * @param hasRecords for posts: the node wants only their texts
  */
-public record PieceId(Kind kind, long number, Hash root, int offset, List<Long> wanted, long firstMissed) {
+public record PieceId(
+        Kind kind, long number, Hash root, int offset, List<Long> wanted, long firstMissed, boolean hasRecords) {
     static final int MAX_TREE_PAGES = 256;
 
     /** So many pages last for three thousand years, and the records of so many pieces can be counted in a long. */
@@ -66,6 +68,14 @@ public record PieceId(Kind kind, long number, Hash root, int offset, List<Long> 
         this(kind, number, root, offset, List.of(), 0);
     }
 
+    public PieceId(Kind kind, long number, Hash root, int offset, List<Long> wanted, long firstMissed) {
+        this(kind, number, root, offset, wanted, firstMissed, false);
+    }
+
+    PieceId onlyTheTextsAt(List<Long> places) {
+        return new PieceId(kind, number, root, offset, places, 0, true);
+    }
+
     static PieceId ofTreePages(Hash stateRoot, List<Long> keys) {
         return new PieceId(Kind.TREE_PAGES, 0, stateRoot, 0, keys, 0);
     }
@@ -91,6 +101,9 @@ public record PieceId(Kind kind, long number, Hash root, int offset, List<Long> 
         Hash root = Hash.decode(in);
         int offset = in.varint(HotTable.PIECE_RECORDS - 1);
         var id = new PieceId(kind, number, root, offset, kind == Kind.POSTS ? decodePlaces(in) : List.of(), 0);
+        if (kind == Kind.POSTS && in.flag()) {
+            return id.onlyTheTextsAt(id.wanted);
+        }
         return kind == Kind.ACCOUNTS ? id.missing(in.varint()) : id;
     }
 
@@ -129,7 +142,7 @@ public record PieceId(Kind kind, long number, Hash root, int offset, List<Long> 
         if (kind == Kind.POSTS) {
             var places = new BitSet();
             wanted.forEach(place -> places.set(place.intValue()));
-            out.bytes(places.toByteArray());
+            out.bytes(places.toByteArray()).flag(hasRecords);
         }
         if (kind == Kind.ACCOUNTS) {
             out.varint(firstMissed);

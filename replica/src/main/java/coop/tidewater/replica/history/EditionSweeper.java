@@ -31,14 +31,15 @@ final class EditionSweeper {
     }
 
     /** While so, none of that period's files may be deleted. */
-boolean awaitsAHeadOf(long number) {
-    if (!shelf.canReadHeadsOf(number)
-            && clock.nowMillis() - unreadableSinceMillis.computeIfAbsent(number, _ -> clock.nowMillis()) < UNREADABLE_PATIENCE_MILLIS) {
-        return true;
+    boolean awaitsAHeadOf(long number) {
+        if (!shelf.canReadHeadsOf(number)
+                && clock.nowMillis() - unreadableSinceMillis.computeIfAbsent(number, _ -> clock.nowMillis())
+                        < UNREADABLE_PATIENCE_MILLIS) {
+            return true;
+        }
+        unreadableSinceMillis.remove(number);
+        return false;
     }
-    unreadableSinceMillis.remove(number);
-    return false;
-}
 
     /**
      * It holds the sealed edition. Any other goes only if that was sealed after it was begun, or after a rescue that it is older than. So
@@ -48,9 +49,9 @@ boolean awaitsAHeadOf(long number) {
      */
     boolean dropOtherEditions(long number, Period.Seal seal) {
         if (awaitsAHeadOf(number)) {
-return false;
-}
-Committee committee = state.lineage().newest();
+            return false;
+        }
+        Committee committee = state.lineage().newest();
         SortedMap<Hash, ShardShelf.Head> heads = shelf.headsOf(number);
         if (heads.containsKey(seal.digest())) {
             heads.entrySet()

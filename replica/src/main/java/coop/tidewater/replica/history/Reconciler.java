@@ -91,7 +91,7 @@ public final class Reconciler {
         });
         this.survey = new ShelfSurvey(self, shelf);
         this.sweeper = new EditionSweeper(state, shelf, clock);
-this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
+        this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
         var mender = new Mender(stripes, effects, remains, random);
         this.tools = new PeriodTask.Tools(
                 stripes,
@@ -102,7 +102,7 @@ this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
                 clock,
                 () -> clock.nowMillis() - textsMovedMillis > LOST_TEXT_PATIENCE_MILLIS);
         this.audit = new PeerAudit(stripes, random);
-        
+
         // Or a node that is often restarted would read the same periods every time.
         this.scrubbed = random.nextInt(Integer.MAX_VALUE);
         this.unhinderedMillis = clock.nowMillis();

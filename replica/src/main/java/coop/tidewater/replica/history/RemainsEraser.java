@@ -50,7 +50,7 @@ final class RemainsEraser {
     private final ShardShelf shelf;
     private final ShelfSurvey survey;
     private final EditionSweeper sweeper;
-private final Clock clock;
+    private final Clock clock;
     private final Map<Long, Watch> watches = new HashMap<>();
 
     /** The lost periods that have been probed since their texts were last looked at. */
@@ -60,7 +60,7 @@ private final Clock clock;
     private long last;
 
     RemainsEraser(Stripes stripes, ShelfSurvey survey, EditionSweeper sweeper, Clock clock) {
-this.sweeper = sweeper;
+        this.sweeper = sweeper;
         this.stripes = stripes;
         this.state = stripes.state();
         this.shelf = stripes.shelf();
@@ -143,8 +143,8 @@ this.sweeper = sweeper;
         watch.contents.ifPresent(found -> editions.put(found.claim().digest(), found));
         watch.contents = Optional.empty();
         if (!sweeper.awaitsAHeadOf(number)) {
-shelf.keepOnly(number, editions.values());
-}
+            shelf.keepOnly(number, editions.values());
+        }
         editions.values().forEach(this::erase);
     }
 
