@@ -1,5 +1,5 @@
-/** What a change of the member's own keys means for all their closed spaces. */
-import { ClosedSpace, keeps, toHex } from "../src/index.ts";
+/** What a change of the member's own keys means for all their closed spaces and sealed references. */
+import { ClosedSpace, handOverReferences, keeps, toHex } from "../src/index.ts";
 import type { Session } from "./session.ts";
 
 const TENDED = "keys-when-tended";
@@ -10,6 +10,9 @@ const spacesOf = async (session: Session) =>
   (await canOpenSpaces(session)) ? ClosedSpace.allOf(session.member, session.connection.once) : [];
 
 export async function handOver(session: Session, key: Uint8Array): Promise<void> {
+  // Its failure must not keep a member from changing keys. The other parties can share those references again.
+  if (await canOpenSpaces(session))
+    await handOverReferences(session.member, key, session.connection.once).catch(() => {});
   for (const space of await spacesOf(session)) await space.handOver(key);
 }
 

@@ -5,6 +5,7 @@ import { MAX_SEATS, Seat } from "./blocks.ts";
 import { ClaimChange } from "./claims.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
+import { Commitment, ReferenceText } from "./opening.ts";
 import { Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
 import { Budget, Quota } from "./quotas.ts";
 import { Fee, RecordWrites } from "./records.ts";
@@ -33,7 +34,7 @@ import {
 
 export const MAX_SPACE_NAME_BYTES = 100;
 export const MAX_POST_BYTES = 16_384;
-export const MAX_REFERENCE_BYTES = 64;
+export { MAX_REFERENCE_BYTES } from "./opening.ts";
 export const BATCH_ROWS = 256;
 export const SALT_BYTES = 16;
 export const PAGE_LEVELS = 8;
@@ -46,11 +47,7 @@ export type Role = (typeof ROLES)[number];
 
 const amount = where(varint, (credits) => credits >= 1n, "an amount must be at least 1");
 export const Reference = mapped(
-  where(
-    text,
-    (words) => new TextEncoder().encode(words).length <= MAX_REFERENCE_BYTES,
-    `a reference may take at most ${MAX_REFERENCE_BYTES} bytes`,
-  ),
+  ReferenceText,
   (wire) => wire || undefined,
   (words) => words ?? "",
 );
@@ -107,6 +104,21 @@ const PostBody: Codec<PostBody> = {
 const Seal = record({ purpose: choice(["text", "key epoch", "key group", "key exchange"]), turn: varint });
 export type Seal = Decoded<typeof Seal>;
 
+const FIRST_MAILBOX = 2n ** 40n;
+const MAX_ENVELOPE_BYTES = 2_048;
+
+/** An account, as the space that holds the envelopes of its sealed references. */
+const Mailbox = mapped(
+  where(varint, (space) => space >= FIRST_MAILBOX, "an envelope must go to an account's mailbox"),
+  (space) => space - FIRST_MAILBOX,
+  (account) => FIRST_MAILBOX + whole(account, "an account"),
+);
+const Envelope = where(
+  PostBody,
+  (body) => ("text" in body ? body.text.length : body.textBytes) <= MAX_ENVELOPE_BYTES,
+  "a reference's envelope may take at most 2 KiB",
+);
+
 export const salted = (text: Uint8Array): PostBody => ({
   salt: crypto.getRandomValues(new Uint8Array(SALT_BYTES)),
   text,
@@ -144,6 +156,8 @@ const collection = { payer: varint, name: Name, recipient: varint, amount };
 
 const WireOperation = union({
   transfer: [1, { recipient: varint, amount, reference: Reference }],
+  sealedTransfer: [130, { amount, commitment: Commitment, recipient: Mailbox, body: Envelope }],
+  shareReferences: [131, { account: Mailbox, body: PostBody }],
   enrol: [2, { newKey: NewKey }],
   offerAccount: [80, { newKey: NewKey, lifeSeconds: invitationLife, account: optional(varint) }],
   offerWithBalance: [
@@ -243,6 +257,7 @@ export function creditOf(operation: Operation): { recipient: bigint; amount: big
   const paying = operation.kind === "enact" ? operation.change : operation;
   if (
     paying.kind !== "transfer" &&
+    paying.kind !== "sealedTransfer" &&
     paying.kind !== "payRequest" &&
     paying.kind !== "payFrom" &&
     paying.kind !== "issue" &&
@@ -278,7 +293,7 @@ export async function signAction(network: Uint8Array, key: Signer, intention: In
 /** The action as it is signed and as blocks hold it: a post without its body. */
 export function bare<A extends { readonly operation: Operation }>(action: A): A {
   const { operation } = action;
-  if (operation.kind !== "post" || !("text" in operation.body)) return action;
+  if (!("body" in operation) || !("text" in operation.body)) return action;
   const { salt, text } = operation.body;
   return {
     ...action,

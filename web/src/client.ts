@@ -59,6 +59,11 @@ export class Client {
     return this;
   }
 
+  /** Those that it reads as that account with. */
+  keysOf(account: bigint): Signer[] {
+    return this.#keys.for(account).flatMap((each) => (each.account === account ? each.key : []));
+  }
+
   /** Whether a node has asked who is reading. Set it at the next start, and the first read saves a round trip. */
   get isPrivate(): boolean {
     return this.#keys.isPrivate || this.nodes.links.some(({ visit }) => visit.wasAsked);

@@ -76,6 +76,7 @@ export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFil
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
 export { paymentOfOldRequest } from "./old-requests.ts";
+export { type Opening, sealedReferenceIn } from "./opening.ts";
 export {
   AlreadyPaid,
   AlreadyWaiting,
@@ -101,8 +102,19 @@ export { foldName, isSameName } from "./payment-name.ts";
 export { isWon, type Poll, PollQuestion, type Roll, type Slate } from "./polls.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export type { Paid } from "./receipt-book.ts";
-export { AnyEntry, Entry, movementsOf, type Payment, type PaymentEntry, Receipt, type Ruling } from "./receipts.ts";
+export {
+  AnyEntry,
+  Entry,
+  meaningOf,
+  movementsOf,
+  type Payment,
+  type PaymentEntry,
+  Receipt,
+  type Ruling,
+} from "./receipts.ts";
 export { ABSENT, type Fee, type RecordWrite } from "./records.ts";
+export { ReferenceReader, type Unsealed } from "./reference-reader.ts";
+export { handOverReferences, hasPublicName, shareReferences } from "./references.ts";
 export {
   type Invited,
   type InvitingMany,

@@ -3,8 +3,10 @@ import { Action, actionId, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { paymentOfOldRequest } from "./old-requests.ts";
+import { newOpening, type Opening } from "./opening.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
-import type { Entry, Receipt } from "./receipts.ts";
+import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
+import { hasPublicName, sealTransfer } from "./references.ts";
 import { type LooksPaid, RentWatch } from "./rent-by-hand.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import { fateOf } from "./statement.ts";
@@ -34,6 +36,8 @@ export interface Errand {
   readonly fate: Delivery;
   /** Its earlier receipt, which a rescue has given up. */
   readonly givenUp?: Receipt;
+  /** Of its sealed reference. */
+  readonly opening?: Opening;
 }
 
 /** Nothing was sent: an equal action may yet be applied. */
@@ -67,6 +71,8 @@ export interface OutboxOptions extends Trying {
 export interface Sending {
   /** Both are meant: a month's rent, and the payment by hand that looks like it. */
   readonly besideRent?: boolean;
+  /** Leaves a transfer's reference unsealed. Operators can then read it for ever, and so can a payee's program that has no key. */
+  readonly isPublic?: boolean;
 }
 
 export interface Collected {
@@ -138,13 +144,13 @@ export class Outbox {
   }
 
   /**
-   * Returns once the action is on its way.
+   * Returns once the action is on its way. It seals a transfer's reference, unless that `hasPublicName`.
    * @param after the equal transfer that the member has been shown, and after which they mean another
    */
   async send(
     operation: Operation,
     after?: Paid,
-    { besideRent }: Sending = {},
+    { besideRent, isPublic }: Sending = {},
   ): Promise<{ readonly settled: Promise<Errand> }> {
     await this.#requireNew(operation, after);
     const notSent = (error: unknown) => Promise.reject(new NotSent(error));
@@ -156,7 +162,8 @@ export class Outbox {
     const doubt = besideRent ? undefined : await this.#rents.doubtOf(operation).catch((error) => new NotSent(error));
     if (doubt) throw doubt;
     for (const action of this.stored()) this.member.reserve(action);
-    const action = await this.member.sign(operation, this.options).catch(notSent);
+    const signed = isPublic ? operation : await this.#sealedUnlessAName(operation).catch(notSent);
+    const action = await this.member.sign(signed, this.options).catch(notSent);
     // Signing waits for a node, and meanwhile another tab or process may have done the same.
     await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after));
     // A refusal stays until it is dismissed. It may have come only now.
@@ -205,10 +212,19 @@ export class Outbox {
     this.#forget(id);
   }
 
+  async #sealedUnlessAName(operation: Operation): Promise<Operation> {
+    if (operation.kind !== "transfer" || !operation.reference) return operation;
+    if (await hasPublicName(this.member, operation, this.options)) return operation;
+    const opening = newOpening(operation.reference);
+    await this.#receipts.keepOpening(opening);
+    return sealTransfer(this.member, operation, opening, this.options);
+  }
+
   async #requireNew(operation: Operation, after: Paid | undefined): Promise<void> {
     const resent = this.errands.filter(({ givenUp }) => givenUp).map(({ action }) => action);
     for (const action of [...this.stored(), ...resent]) {
-      if (!equal(Operation.encode(action.operation), Operation.encode(operation))) continue;
+      const meant = meaningOf(action.operation, await this.#receipts.openingOf(action.operation));
+      if (!equal(Operation.encode(meant), Operation.encode(operation))) continue;
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
       this.#deliver(action);
@@ -235,6 +251,11 @@ export class Outbox {
     };
     this.member.reserve(errand.action);
     show({ kind: "waiting" });
+    const opening = await this.#receipts.openingOf(errand.action.operation).catch(() => undefined);
+    if (opening) {
+      errand = { ...errand, opening };
+      show({ kind: "waiting" });
+    }
     await turn;
     const fate = await this.#finalFate(errand.action, (setback) => {
       this.options.onSetback?.(setback);
@@ -243,7 +264,7 @@ export class Outbox {
     if (fate.kind !== "receipted") return show(fate);
     await this.options.beforeReceipt?.();
     const [filing] = await Promise.allSettled([this.#receipts.file(fate.entry)]);
-    const settled = show(fate);
+    const settled = show(opening ? { ...fate, entry: { ...fate.entry, opening } } : fate);
     // If it stays, the next run gets the same receipt again.
     if (filing.status === "fulfilled") await this.store.remove(errand.id).catch(() => {});
     return settled;

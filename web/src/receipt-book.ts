@@ -5,7 +5,8 @@ import { CertifiedHeader } from "./blocks.ts";
 import { claimCodeIn } from "./claims.ts";
 import type { Client } from "./client.ts";
 import { pause } from "./failover.ts";
-import { Entry, Receipt } from "./receipts.ts";
+import { commitmentOf, Opening } from "./opening.ts";
+import { Entry, meaningOf, Receipt } from "./receipts.ts";
 import { decode, fromHex, toHex } from "./wire.ts";
 
 /** Texts that are found by their names. */
@@ -32,7 +33,7 @@ export class ReceiptBook {
 
   async file(entry: Entry): Promise<void> {
     const { inclusion, block } = entry.receipt;
-    const { operation } = entry.action;
+    const operation = meaningOf(entry.action.operation, await this.openingOf(entry.action.operation));
     if (inclusion.outcome.verdict !== "done") return;
     if (addsUp(operation)) {
       const paid = `${inclusion.position} ${block.header.time} ${toHex(CertifiedHeader.encode(block))}`;
@@ -45,6 +46,17 @@ export class ReceiptBook {
       ...others.filter((hex) => !hex.includes(toHex(inclusion.actionId))),
       `${this.#branch}:${toHex(Entry.encode(entry))}`,
     ]);
+  }
+
+  /** Before its action is stored, so that a repeat is known whether it is sealed or not. */
+  keepOpening(opening: Opening): Promise<void> {
+    return this.notes.updateNote(`sealed-${toHex(commitmentOf(opening))}`, () => toHex(Opening.encode(opening)));
+  }
+
+  async openingOf(operation: Operation): Promise<Opening | undefined> {
+    const note =
+      operation.kind === "sealedTransfer" && (await this.notes.note(`sealed-${toHex(operation.commitment)}`));
+    return note ? decode(Opening, fromHex(note)) : undefined;
   }
 
   async lastPaid(operation: Operation): Promise<Paid | undefined> {

@@ -74,6 +74,7 @@ export const sorts = {
 };
 
 export const MORE_ROLES = ofAccount(1, Nothing, list(Membership));
+export const SHARED_REFERENCES = byNumber(80, "accounts", KeyNumber);
 export const RUNS = ofAccount(4, fixed(16), RunRecord);
 export const REQUESTS_SUMMARY = ofAccount(5, Nothing, record({ completeFrom: varint, count: varint }));
 export const REQUESTS = ofAccount(6, fixed(8), record({ made: varint, byRow: flag }));

@@ -1,10 +1,12 @@
 /** All that a statement rests on, as a file that anyone can check offline (PROTOCOL.md, section 6.1). */
 import { Anchor, EpochChange, Genesis } from "./blocks.ts";
 import { LinePage, openPage, pageOf } from "./lines.ts";
+import { Opening, opens, sealedReferenceIn } from "./opening.ts";
 import { Answer, queries } from "./queries.ts";
 import {
   beginningOf,
   type Footing,
+  opened,
   type ProvedStatement,
   type Statement,
   type StatementRow,
@@ -30,12 +32,13 @@ const Head = record({
   answer: Answer,
 });
 const Part = union({ page: [0, { page: LinePage }], earlier: [1, { block: Anchor }] });
+const Shown = record({ position: varint, opening: Opening });
 
 export const isStatementProof = (file: Uint8Array) => new Reader(file).skips(text.encode(LABEL));
 
 /** It also shows the account's record at a later block, its lines up to that block, and its last line before the period. */
 export function statementProof(verifier: Verifier, { account, period, grounds }: ProvedStatement): Uint8Array {
-  const { answer, lines, earlier } = grounds;
+  const { answer, lines, earlier, openings = [] } = grounds;
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone?.replace("Etc/Unknown", "") || "UTC";
   const parts = [
     Head.encode({ label: LABEL, ...verifier.lineage(answer.anchor.header.epoch), account, period, zone, answer }),
@@ -43,6 +46,9 @@ export function statementProof(verifier: Verifier, { account, period, grounds }:
   for (let first = 0; first < lines.length; first += PAGE_LINES)
     parts.push(Part.encode({ kind: "page", page: pageOf(lines.slice(first, first + PAGE_LINES)) }));
   if (earlier) parts.push(Part.encode({ kind: "earlier", block: earlier }));
+  const shown = [...openings].map(([position, opening]) => Shown.encode({ position, opening }));
+  for (let first = 0; first < shown.length; first += PAGE_LINES)
+    parts.push(concat(...shown.slice(first, first + PAGE_LINES)));
   return concat(...parts);
 }
 
@@ -76,6 +82,23 @@ export async function checkStatementProof(verifier: Verifier, file: Uint8Array):
     for (const row of withBalances(openPage(part.page, rest.lines), rest.balance)) rows.push(row);
     rest = beginningOf(rows.at(-1) as StatementRow);
   }
-  prove(reader.remaining === 0, "lines", "the file goes on after the statement's end");
-  return { account, unit: genesis.unit ?? Unit.CREDITS, position, ...within(period, rows, value.balance) };
+  const found = within(period, rows, value.balance);
+  const shown = opened(found.rows, openingsOf(found.rows, reader));
+  return { account, unit: genesis.unit ?? Unit.CREDITS, position, ...found, rows: shown };
+}
+
+function openingsOf(rows: readonly StatementRow[], reader: Reader): Map<bigint, Opening> {
+  const references = new Map(rows.map(({ line }) => [line.position, line.reference]));
+  const openings = new Map<bigint, Opening>();
+  while (reader.remaining > 0) {
+    const { position, opening } = Shown.read(reader);
+    const sealed = sealedReferenceIn(references.get(position) ?? "");
+    prove(
+      sealed && opens(opening, sealed) && !openings.has(position),
+      "lines",
+      "a reference is not the one that was sealed",
+    );
+    openings.set(position, opening);
+  }
+  return openings;
 }

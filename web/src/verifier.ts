@@ -19,6 +19,7 @@ import {
   supermajority,
 } from "./blocks.ts";
 import { BlockKeys, hash, included, type Ordinates } from "./crypto.ts";
+import { opens } from "./opening.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
 import { type AnyEntry, isRestart, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
 import { Unit } from "./unit.ts";
@@ -299,15 +300,25 @@ export class Verifier {
 
   /** Everything in the file is checked, known or not, so that a file that passes here passes for a stranger too. */
   async checkReceiptFile(contents: Uint8Array): Promise<AnyEntry> {
-    const { entry, ...lineage } = decode(ReceiptFile, contents);
+    const { entry, opening, ...lineage } = decode(ReceiptFile, contents);
     await this.checkLineage(lineage, entry.receipt.block.header.epoch);
     this.checkEntry(entry);
-    return entry;
+    if (!opening) return entry;
+    const isOwn =
+      "action" in entry && entry.action.operation.kind === "sealedTransfer" && opens(opening, entry.action.operation);
+    prove(isOwn, "action", "the reference is not the one that was sealed");
+    return { ...entry, opening };
   }
 
   receiptFile(entry: AnyEntry): Uint8Array {
     this.checkEntry(entry);
-    return ReceiptFile.encode({ label: RECEIPT_FILE_LABEL, ...this.lineage(entry.receipt.block.header.epoch), entry });
+    const opening = "action" in entry ? entry.opening : undefined;
+    return ReceiptFile.encode({
+      label: RECEIPT_FILE_LABEL,
+      ...this.lineage(entry.receipt.block.header.epoch),
+      entry,
+      opening,
+    });
   }
 
   /** The way to the roster of an epoch that is known. Every file that is checked offline begins with one. */

@@ -13,6 +13,7 @@ import {
 } from "../src/blocks.ts";
 import { LineChain, LinePage, pageOf, walkPage } from "../src/lines.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
+import { commitmentOf } from "../src/opening.ts";
 import { PaymentRun } from "../src/pay-run.ts";
 import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Payment, Receipt } from "../src/receipts.ts";
@@ -59,6 +60,7 @@ const vector = (name: string, given: string | Uint8Array, result = REJECTED) => 
 
 async function actions() {
   const newKey = await provePossession(KEY);
+  const envelope = { salt: new Uint8Array(16), text: new Uint8Array(40) };
   const operations: Operation[] = [
     { kind: "transfer", recipient: 9n, amount: MAX_VARINT, reference: "Rent, flat 12 ✓" },
     { kind: "enrol", newKey },
@@ -155,6 +157,14 @@ async function actions() {
       left: 900n,
     },
     { kind: "payRequest", recipient: 9n, amount: 450n, reference: "Invoice 7", made: 1_800_000_000n },
+    {
+      kind: "sealedTransfer",
+      amount: 25n,
+      commitment: commitmentOf({ salt: envelope.salt, text: "Clinic" }),
+      recipient: 9n,
+      body: envelope,
+    },
+    { kind: "shareReferences", account: 9n, body: envelope },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
   const post = signed.find(({ operation }) => operation.kind === "post") as Action;

@@ -38,7 +38,7 @@ export function* unauthorised(order) {
       of(account).isTreasury = motion.board.areOfficers && of(account).keys.size === 1 && of(account).isTreasury === undefined;
     }
 
-    if ((kind === 'transfer' || kind === 'payRequest' || operation.fee) && own.isTreasury) yield { position, why: 'a treasury has paid without a mandate' };
+    if ((['transfer', 'sealedTransfer', 'payRequest'].includes(kind) || operation.fee) && own.isTreasury) yield { position, why: 'a treasury has paid without a mandate' };
     if (kind === 'payBatch' && own.isTreasury && backers(own.grants.filter(({ root, name }) => root === operation.root && folded(name) === folded(operation.name))) < LEAST_QUORUM) {
       yield { position, why: 'fewer than two officers approved the run' };
     }

@@ -9,7 +9,7 @@ export class Books {
   constructor(order) {
     for (const { action, verdict, created, position, payments, block: { time } } of order) {
       const { signer, number, operation } = action;
-      this.#enter({ position, time }, creditOf(action) || (verdict === DONE && openingBalanceOf(action, created - 1)), verdict === DONE, { signer, numberPlusOne: number + 1, verdict });
+      this.#enter({ position, time }, creditOf(action, created) || (verdict === DONE && openingBalanceOf(action, created - 1)), verdict === DONE, { signer, numberPlusOne: number + 1, verdict });
       for (const [row, { position, verdict }] of payments.entries()) {
         this.#enter({ position, time }, { payer: signer, reference: operation.name, ...operation.rows[row] }, verdict === DONE, {});
       }
@@ -39,10 +39,11 @@ export class Books {
 }
 
 /** Issued credits have no payer. */
-function creditOf({ signer, operation }) {
+function creditOf({ signer, operation }, created) {
   const { kind, payer, recipient, amount, reference, name, change } = operation;
   if (kind === 'transfer' || kind === 'payRequest') return { payer: signer, recipient, amount, reference };
   if (operation.fee) return { payer: signer, ...operation.fee, reference: '' };
+  if (kind === 'sealedTransfer') return { payer: signer, recipient, amount, reference: created > 0 ? `sealed:${created - 1}:${operation.commitment}` : '' };
   if (kind === 'payFrom') return { payer, recipient, amount, reference };
   if (kind === 'collect') return { payer, recipient, amount, reference: name };
   return kind === 'enact' && change.kind === 'issue' && { recipient: change.recipient, amount: change.amount, reference: '' };

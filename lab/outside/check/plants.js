@@ -180,6 +180,7 @@ const plants = {
     'a payment is refused for a claim that it does not name': (record) => record.rewritePayment({ verdict: BEYOND_CLAIM }),
     'a member leaves a debt behind': (record) => record.overrule('depart', IN_DEBT),
     'an account leaves without having asked to': (record) => record.overrule('depart', NO_MANDATE),
+    'a sealed transfer is refused for no reason': (record) => record.refuse('sealedTransfer', 4),
     'a closed account is paid': (record) => record.overrule('transfer', ACCOUNT_CLOSED),
     'a fixed roll gets another voter': (record) => record.overrule('drawRoll', NO_SUCH_ROLL),
     'a ballot counts for no poll': (record) => record.overrule('castBallot', NO_SUCH_POLL),

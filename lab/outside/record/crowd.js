@@ -43,7 +43,7 @@ export class Crowd {
     this.spaces = await Promise.all(Array.from({ length: SPACES }, create));
     this.moves = Object.entries({
       pay: 50, payThroughSeveralNodes: 5, payWithoutRetrying: 5, payInHaste: 4, spendOneNumberTwice: 4, spendOnePurseTwice: 3,
-      replay: 5, forge: 4, raceForRoles: 3, comeAndGo: 6, post: 4, erase: 2, rotateKey: 1, payRunTwice: 2,
+      replay: 5, forge: 4, raceForRoles: 3, comeAndGo: 6, post: 4, erase: 2, rotateKey: 1, payRunTwice: 2, paySealed: 4,
     }).flatMap(([move, weight]) => Array(weight).fill(move));
   }
 
@@ -155,6 +155,16 @@ export class Crowd {
     const operation = operations.post(this.#anySpace(), body);
     const { created } = await this.#deliver(author, operation);
     if (created > 0) this.#posts.push({ post: created - 1, author, salt: operation.salt });
+  }
+
+  /** No node looks into an envelope, so any bytes will do. The payee may erase it as its author may. */
+  async paySealed() {
+    const [payer, payee, envelope] = [this.#anyone(), this.#anyone(), Buffer.alloc(234, `${now()}`)];
+    const amount = this.#random.chance(0.2) ? 2 ** 40 : this.#random.between(1, CREDITS_EACH / 4);
+    const operation = operations.sealedTransfer(payee.account, amount, envelope);
+    if (this.#random.chance(0.2)) this.#deliver(this.#sociable(), operations.shareReferences(this.members[0].account, envelope));
+    const { created } = await this.#deliver(payer, operation);
+    if (created > 0) this.#posts.push({ post: created - 1, author: this.#random.pick([payer, payee]), salt: operation.salt });
   }
 
   /** If the post cannot be read, the erasure goes without a proof. */

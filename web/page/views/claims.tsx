@@ -265,7 +265,7 @@ function SendInvoice({ session, account }: Governed) {
           optional
           hint="An account. Without one, it is for whoever has its link."
         />
-        <Field label="Its name or its number" name="name" />
+        <Field label="Its name or its number" name="name" hint="Operators can read it." />
         <div class="pair">
           <Field label="Its amount" name="amount" numeric />
           <Field label="Due on" name="due" optional hint="Such as 2027-05-31." />

@@ -1,4 +1,4 @@
-import { type Access, accountName, type Entry, type Errand } from "../../src/index.ts";
+import { type Access, accountName, type Entry, type Errand, meaningOf } from "../../src/index.ts";
 import { isInEffect, motionOf, standingWords } from "../access-words.ts";
 import { ReceiptButton, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
@@ -90,7 +90,7 @@ function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   return (
     <div class={`errand is-${tone}`}>
       <span class="grow">
-        <strong class={tone}>{headline}:</strong> {operationWords(operation, voted)}
+        <strong class={tone}>{headline}:</strong> {operationWords(meaningOf(operation, errand.opening), voted)}
         {givenUp && (
           <small class="bad">
             A rescue of the network gave up its receipt of {when(givenUp.block.header.time)}, for position{" "}

@@ -28,7 +28,7 @@ export function GivenUp({ session }: { session: Session }) {
             <span class="grow">
               <Heading session={session} line={line} />
               <small>
-                <bdi>{line.reference}</bdi>
+                <bdi>{session.references.textOf(line)}</bdi>
               </small>
               <small>{when(line.time)}</small>
             </span>

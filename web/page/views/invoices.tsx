@@ -86,7 +86,7 @@ export function PayInvoice({ session, treasury }: { session: Session; treasury?:
       <summary>{treasury === undefined ? "As a treasury's bookkeeper" : "Approve an invoice"}</summary>
       <ConfirmedForm button="Check the invoice" quiet review={review}>
         {treasury === undefined && <Field label="The treasury" name="treasury" />}
-        <Field label="The invoice's number" name="reference" />
+        <Field label="The invoice's number" name="reference" hint="Operators can read it." />
         <div class="pair">
           <Field label="Who sent it" name="recipient" />
           <Field label="Its sum" name="amount" numeric />

@@ -89,7 +89,9 @@ export function RenewKey({ session }: { session: Session }) {
   };
   return (
     <>
-      <p class="notice">This browser's key was made by an earlier page, and cannot open closed spaces.</p>
+      <p class="notice">
+        This browser's key was made by an earlier page, and cannot open closed spaces or sealed references.
+      </p>
       <ConfirmedForm button="Renew this browser's key" review={review} />
     </>
   );

@@ -30,10 +30,27 @@ import { Code } from "./codes.tsx";
 import { type Payee, PayeeName, payeeOf } from "./payee.tsx";
 import { reviewPayment, type Terms } from "./payment.tsx";
 
-const termsIn = (field: Fields): Terms => ({ amount: amountOf(field("amount")), reference: field("reference") });
+const termsIn = (field: Fields): Terms => ({
+  amount: amountOf(field("amount")),
+  reference: field("reference"),
+  isPublic: field("public") !== "",
+});
 
-const ReferenceField = ({ label, initial }: { label: string; initial?: string }) => (
-  <Field label={label} name="reference" initial={initial} optional hint="Optional. Anyone can read it." />
+/** A payee who has put one in a link may have a program that looks for it. */
+const ReferenceField = ({ initial }: { initial?: string }) => (
+  <>
+    <Field
+      label="Reference"
+      name="reference"
+      initial={initial}
+      optional
+      hint="Optional. It is sealed for you and them, unless it names a rent or an invoice."
+    />
+    <label>
+      <input type="checkbox" name="public" defaultChecked={Boolean(initial)} /> Do not seal it. Operators can then read
+      it.
+    </label>
+  </>
 );
 
 export function Pay({ session }: { session: Session }) {
@@ -58,7 +75,7 @@ export function Pay({ session }: { session: Session }) {
           <Field label="To account" name="recipient" hint="Such as 1042-76" />
           <Field label={amountLabel()} name="amount" numeric />
         </div>
-        <ReferenceField label="Reference" />
+        <ReferenceField />
       </ConfirmedForm>
     </Card>
   );
@@ -188,7 +205,7 @@ function Contact({ session, link, payee }: RequestProps) {
           review={(field) => reviewPayment(session, payee, termsIn(field)).then(thenLeave)}
         >
           <Field label={amountLabel()} name="amount" numeric />
-          <ReferenceField label="Reference" initial={link.reference} />
+          <ReferenceField initial={link.reference} />
         </ConfirmedForm>
       )}
       {card && <Form button="Keep this name" quiet onSubmit={keep} />}
@@ -229,7 +246,12 @@ export function Request({ session }: { session: Session }) {
         <Form button="Make a request" quiet onSubmit={ask}>
           <div class="pair">
             <Field label="How much" name="amount" numeric optional />
-            <ReferenceField label="What for" />
+            <Field
+              label="What for"
+              name="reference"
+              optional
+              hint="Optional. It names the request, so operators can read it."
+            />
           </div>
         </Form>
       )}

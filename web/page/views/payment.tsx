@@ -5,6 +5,7 @@ import {
   claimCodeIn,
   collectionOfDue,
   type Due,
+  hasPublicName,
   isLocked,
   isSameName,
   type Line,
@@ -31,6 +32,7 @@ const SEARCHED_LINES = 1_000n;
 export interface Terms {
   readonly amount: bigint;
   readonly reference: string;
+  readonly isPublic?: boolean;
   /** When the request was made, if this pays one. */
   readonly made?: bigint;
   /** The month of rent that it is meant for. Otherwise it is for the oldest. */
@@ -74,6 +76,14 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
     throw new RangeError(
       `You have only ${credits(spendable(own.record))}${own.record.creditLine ? ", with your credit" : ""}.`,
     );
+  const { operation } = plan;
+  const isSealed =
+    reference !== "" &&
+    operation.kind === "transfer" &&
+    !terms.isPublic &&
+    terms.made === undefined &&
+    isSecureContext &&
+    !(await hasPublicName(session.member, operation, session.connection.once));
   const warnings = [
     ...plan.warnings,
     amount > own.record.balance && `This is on credit: it leaves you at ${credits(own.record.balance - amount)}.`,
@@ -89,7 +99,8 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
       <PayeeName key="payee" payee={payee} />,
       reference && (
         <p key="reference">
-          For <bdi>“{reference}”</bdi>.
+          For <bdi>“{reference}”</bdi>.{" "}
+          {isSealed ? "Only you and they can read that." : "Operators can read that, for ever."}
         </p>
       ),
       plan.note,
@@ -98,7 +109,7 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
     ],
     button: plan.isRepeat ? "Pay once more" : "Pay now",
     async act() {
-      await session.outbox.send(plan.operation, plan.after, { besideRent: true });
+      await session.outbox.send(plan.operation, plan.after, { besideRent: true, isPublic: !isSealed });
       if (payee.card) session.contacts.keep(payee.account, payee.card);
     },
   };
@@ -197,16 +208,13 @@ async function planTransfer(
   const asked = made === undefined ? undefined : ({ ...transfer, kind: "payRequest", made } as const);
   const [search] = await Promise.allSettled([asked && paymentOfOldRequest(client, session.account, asked, once)]);
   const old = search.status === "fulfilled" ? search.value : undefined;
+  const alike = lines.filter(
+    (line) => line.flow === "paid" && line.counterparty === recipient && line.amount === amount,
+  );
+  await session.references.open(alike);
   const earlier =
-    lines.find(
-      (line) =>
-        line.flow === "paid" &&
-        line.counterparty === recipient &&
-        line.amount === amount &&
-        isSameName(line.reference, reference),
-    ) ??
-    old ??
-    after;
+    alike.find((line) => isSameName(session.references.textOf(line) ?? line.reference, reference)) ?? old ?? after;
+  const unread = alike.find((line) => session.references.textOf(line) === undefined);
   const request = isInVersion1 ? undefined : asked;
   // The ledger would refuse either as a request, so if the member goes on it is a plain transfer.
   const status = request && (await requestStatus(client, session.account, request, once));
@@ -219,6 +227,9 @@ async function planTransfer(
     warnings: [
       earlier &&
         `You have paid the very same already: on ${when(earlier.time)}, at position ${earlier.position}. Go on only if you mean to pay a second time.`,
+      !earlier &&
+        unread &&
+        `You paid them as much on ${when(unread.time)}, with a reference that this device cannot read.`,
       !earlier &&
         isNamePaid &&
         "You have paid a request for the very same before. Go on only if you mean to pay a second time.",

@@ -45,7 +45,11 @@ function RunFields() {
   };
   return (
     <>
-      <Field label="The run's name" name="name" hint="Such as Wages, May 2027. Each name is paid once." />
+      <Field
+        label="The run's name"
+        name="name"
+        hint="Such as Wages, May 2027. Each name is paid once. Operators can read it, and the rows' references."
+      />
       <SheetField label="Its rows" hint="A CSV or xlsx file with the columns account and amount." sumUp={sumUp} />
     </>
   );

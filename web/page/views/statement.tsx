@@ -7,17 +7,17 @@ import {
   type Line,
   type ProvedStatement,
   periodOf,
-  type StatementRow,
   searchable,
   statement,
   statementAsCsv,
   statementAsOfx,
   statementProof,
 } from "../../src/index.ts";
-import { Card, download, Field, type Fields, Form } from "../parts.tsx";
+import { Card, download, Field, type Fields, Form, POLL_MILLIS, useEvery } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { amountFigure, complaint, counted, credits, figure, when } from "../words.ts";
 import { Who } from "./payee.tsx";
+import { LineReference, RenewalIfLocked } from "./reference.tsx";
 
 /** More would only make the page slow. The files have them all. */
 const MAX_SHOWN_PAYMENTS = 2_000;
@@ -80,7 +80,8 @@ interface Props {
   readonly sought: string;
 }
 
-const paymentsIn = (rows: readonly StatementRow[]) => rows.filter(({ line }) => line.flow !== "none");
+const paymentsIn = (rows: readonly { line: Line }[]) =>
+  rows.map(({ line }) => line).filter(({ flow }) => flow !== "none");
 
 function Newest({ session, sought }: Props) {
   const { passbook } = session;
@@ -98,7 +99,9 @@ function Newest({ session, sought }: Props) {
 }
 
 function OfPeriod({ session, sought, whole, close }: Props & { whole: ProvedStatement; close: () => void }) {
-  const payments = paymentsIn(whole.rows);
+  const payments = paymentsIn(whole.grounds.lines).filter(
+    ({ time }) => time >= whole.period.from && time < whole.period.until,
+  );
   const name = `statement-${accountName(whole.account)}-${dayOf(whole.period.from)}`;
   const { verifier } = session.connection.client;
   return (
@@ -126,15 +129,17 @@ function OfPeriod({ session, sought, whole, close }: Props & { whole: ProvedStat
   );
 }
 
-function Payments({ session, sought, payments, most }: Props & { payments: readonly StatementRow[]; most?: number }) {
+function Payments({ session, sought, payments, most }: Props & { payments: readonly Line[]; most?: number }) {
   const words = searchable(sought).split(/\s+/).filter(Boolean);
-  const isSought = ({ line: { counterparty, reference, amount, time } }: StatementRow) => {
+  useEvery(POLL_MILLIS, () => session.references.open(payments), [payments.length, payments[0]?.position]);
+  const isSought = (line: Line) => {
+    const { counterparty, amount, time } = line;
     const name = session.contacts.cardOf(counterparty)?.name;
     const text = searchable(
       [
         accountName(counterparty),
         name,
-        reference,
+        session.references.textOf(line),
         amountFigure(amount).replaceAll(",", ""),
         amountFigure(amount),
         when(time),
@@ -150,8 +155,9 @@ function Payments({ session, sought, payments, most }: Props & { payments: reado
           Found {figure(found.length)} among these {counted(payments.length, "payment")}.
         </p>
       )}
+      <RenewalIfLocked session={session} lines={payments} />
       <ul class="lines">
-        {found.slice(0, most).map(({ line }) => (
+        {found.slice(0, most).map((line) => (
           <Payment key={String(line.position)} session={session} line={line} />
         ))}
       </ul>
@@ -188,7 +194,8 @@ function Payment({ session, line }: { session: Session; line: Line }) {
   const { client, once } = session.connection;
   const save = async () => {
     try {
-      download(`${line.position}.receipt`, client.verifier.receiptFile(await entryAt(client, line.position, once)));
+      const entry = { ...(await entryAt(client, line.position, once)), opening: session.references.openingOf(line) };
+      download(`${line.position}.receipt`, client.verifier.receiptFile(entry));
       failure.value = "";
     } catch (thrown) {
       failure.value = complaint(thrown);
@@ -199,11 +206,7 @@ function Payment({ session, line }: { session: Session; line: Line }) {
     <li>
       <span class="grow">
         <Heading session={session} line={line} />
-        {line.reference && (
-          <small>
-            <bdi>{line.reference}</bdi>
-          </small>
-        )}
+        <LineReference session={session} line={line} />
         <small>{when(line.time)}</small>
         {failure.value && <small role="alert">{failure.value}</small>}
       </span>

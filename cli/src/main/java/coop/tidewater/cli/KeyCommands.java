@@ -97,6 +97,7 @@ final class KeyCommands {
                 session -> {
                     if (acting.sends()) {
                         session.keepKeys(acting.key(), space -> space.handOver(newKey.key()));
+                        session.handOverReferences(acting.key(), newKey.key());
                     }
                     return operation.apply(newKey);
                 },

@@ -38,7 +38,7 @@ final class MandateCommands {
     @Command(name = "monthly", description = "Let an account collect a fixed amount once in each month.")
     void monthly(
             @Mixin Voting voting,
-            @Parameters(paramLabel = "NAME", description = "Such as Rent.") String name,
+            @Parameters(paramLabel = "NAME", description = "Such as Rent. Operators can read it.") String name,
             @Parameters(paramLabel = "ACCOUNT") String recipient,
             @Parameters(paramLabel = "AMOUNT") String amount,
             @Option(names = "--from", paramLabel = "YYYY-MM", description = "The first month (default: this one).")

@@ -12,7 +12,8 @@ final class RunOptions {
             names = "--run",
             paramLabel = "NAME",
             description = "What this run of a file is called, such as \"wages, May\" (default: the file's name)."
-                    + " The same name resumes it, and a new name does every row again.")
+                    + " The same name resumes it, and a new name does every row again."
+ + " Operators can read the name, and the rows' references.")
     private @Nullable String name;
 
     @Option(names = "--as-well", description = "Begin the run though another is unfinished.")

@@ -1,5 +1,9 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.action.Opening;
+import java.util.Optional;
+import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.client.SealedReferences;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
@@ -71,10 +75,12 @@ final class Sending {
     void keep(Session session, Transaction transaction, Receipt receipt, @Nullable Path namedFile) throws IOException {
         Home home = online.home();
         session.keepPosition();
-        home.say(Words.of(transaction, receipt, session.unit()));
+        Optional<Opening> own = transaction instanceof Action action ? session.outbox().folder().openingOf(action.operation()) : Optional.empty();
+        ReceiptFile whole = session.client().fileOf(transaction, receipt, own.or(() -> SealedReferences.open(session.client(), transaction, receipt)));
+        home.say(Words.of(whole));
         Path file = Objects.requireNonNullElse(
                 namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
-        WholeFile.publish(file, session.client().fileOf(transaction, receipt).bytes());
+        WholeFile.publish(file, whole.bytes());
         home.say("The receipt is verified, and saved in " + file);
     }
 }

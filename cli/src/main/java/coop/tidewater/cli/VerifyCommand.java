@@ -71,10 +71,7 @@ final class VerifyCommand implements Task {
         CertifiedHeader block = whole.receipt().block();
         return "%s\nIt is in block %d of %s, which %d of %d nodes signed. Only a rescue of the network can have undone that."
                 .formatted(
-                        Words.of(
-                                whole.transaction(),
-                                whole.receipt(),
-                                whole.lineage().genesis().unit()),
+                        Words.of(whole),
                         block.header().height(),
                         Words.time(block.header().timeMillis()),
                         block.certificate().signers().cardinality(),

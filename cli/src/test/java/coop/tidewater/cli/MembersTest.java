@@ -70,10 +70,11 @@ class MembersTest {
 
     private static void moderates(SmallNetwork network) {
         assertThat(network.succeeds("space find SQUARE")).contains("Space 0, \"Town square\"");
+        // Post 0 is the deposit's sealed reference.
         network.succeeds("space post 0 hello --as alice");
-        network.succeeds("space post 0 spam --answer 0 --as bob");
-        assertThat(network.succeeds("space read 0")).contains(">>0 spam");
-        network.succeeds("space erase 1 --as steward");
+        network.succeeds("space post 0 spam --answer 1 --as bob");
+        assertThat(network.succeeds("space read 0")).contains(">>1 spam");
+        network.succeeds("space erase 2 --as steward");
         network.succeeds("space ban 0 bob --as steward");
         assertThat(network.fails("space join 0 --as bob")).contains("banned");
         assertThat(network.succeeds("list bans 0")).contains("1-95 is banned");
@@ -81,7 +82,7 @@ class MembersTest {
                 .contains("0-98", "That is all")
                 .doesNotContain("1-95");
         assertThat(network.succeeds("list accounts 0")).contains("0-98");
-        assertThat(network.succeeds("space read 0 --from 0")).contains("hello").doesNotContain("post 1");
+        assertThat(network.succeeds("space read 0 --from 1")).contains("hello").doesNotContain("post 2");
     }
 
     private static void recovers(SmallNetwork network) throws IOException {

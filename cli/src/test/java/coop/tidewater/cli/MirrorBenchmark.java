@@ -168,6 +168,11 @@ final class MirrorBenchmark {
     }
 
     private record Progress(long lagMillis, long loading, long pending) {
+        @Override
+        public String toString() {
+            return "%5d ms behind, %6d to load, %6d pending".formatted(lagMillis, loading, pending);
+        }
+
         static Progress of(String address) {
             try (var database = new Database(DatabaseAddress.parse(address))) {
                 return database.select(

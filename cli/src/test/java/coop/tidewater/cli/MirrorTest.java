@@ -67,7 +67,7 @@ class MirrorTest {
     }
 
     private static void follows(SmallNetwork network, MirroredTables tables, Callable<?> meanwhile) throws Exception {
-        network.succeeds("pay bob 5 --reference a\0';b --as alice");
+        network.succeeds("pay bob 5 --reference a\0';b --public --as alice");
         network.succeeds("space post 0 regretted --as alice");
         network.succeeds("claim invoice alice No.7 50 --due 2026-01-31 --as bob");
         try (var mirror = RunningCommand.start(network, command(tables))) {

@@ -53,7 +53,7 @@ record MirroredTables(String address) {
                         .containsExactly(String.valueOf(proved.closingBalance()));
                 assertThat(rows("select position, flow, change, reference from lines where account = " + account
                                 + " order by position desc"))
-                        .isEqualTo(proved.entries()
+                        .isEqualTo(proved.unopenedEntries()
                                 .map(Statement.Entry::line)
                                 .map(line -> line.position() + " " + Database.nameOf(line.flow()) + " " + line.change()
                                         + " " + line.reference().replace('\0', '\ufffd'))

@@ -49,7 +49,7 @@ public sealed interface Fate {
     /** It takes longer than a node's search, but it is complete. */
     private static Optional<Long> search(Statement statement, long number) {
         return statement
-                .entries()
+                .unopenedEntries()
                 .map(Statement.Entry::line)
                 .filter(line -> line.number() == number)
                 .map(StatementLine::position)

@@ -65,16 +65,25 @@ public final class ReadingKeys {
         if (trusted != null && refused.isEmpty()) {
             return Optional.of(trusted);
         }
-        for (Key key : unloaded.get()) {
-            recent.addLast(key);
-            byAccount.computeIfAbsent(key.account, _ -> new ArrayDeque<>(1)).addLast(key);
-        }
-        unloaded = List::of;
+        load();
         Stream<Key> own = accountOf(request).map(byAccount::get).stream().flatMap(Deque::stream);
         return Stream.of(Stream.ofNullable(trusted), own, recent.stream())
                 .flatMap(keys -> keys)
                 .filter(key -> refused.size() < MOST_TRIED && refused.stream().noneMatch(key::isSameAs))
                 .findFirst();
+    }
+
+    synchronized List<SigningKey> of(long account) {
+        load();
+        return Stream.ofNullable(byAccount.get(account)).flatMap(Deque::stream).map(Key::secret).toList();
+    }
+
+    private void load() {
+        for (Key key : unloaded.get()) {
+            recent.addLast(key);
+            byAccount.computeIfAbsent(key.account, _ -> new ArrayDeque<>(1)).addLast(key);
+        }
+        unloaded = List::of;
     }
 
     /** Only a hint: the node decides. */

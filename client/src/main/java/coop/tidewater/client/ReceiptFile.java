@@ -1,5 +1,9 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Opening;
+import java.util.Optional;
+import coop.tidewater.protocol.action.SealedTransfer;
 import static coop.tidewater.protocol.proof.UnprovedException.check;
 
 import coop.tidewater.protocol.action.Transaction;
@@ -11,8 +15,12 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
-/** A receipt with its action or payment, and the chain of rosters: anyone who knows the network's id can check it, offline, for ever. */
-public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt receipt) {
+/**
+ * A receipt with its action or payment, and the chain of rosters: anyone who knows the network's id can check it, offline, for ever.
+ *
+ * @param opening shows a sealed reference to whoever has the file
+ */
+public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt receipt, Optional<Opening> opening) {
     private static final String MAGIC = "commons/receipt/1";
 
     /**
@@ -31,6 +39,11 @@ public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt 
         check(
                 receipt.block().header().epoch() == epochs.id().number() && epochs.certifies(receipt.block()),
                 "the block is not certified by more than two thirds of its roster");
+        check(
+                opening.stream().allMatch(shown -> transaction instanceof Action action
+                        && action.operation() instanceof SealedTransfer sealed
+                        && sealed.commitment().equals(shown.commitment())),
+                "the reference is not the one that was sealed");
         return epochs.newest().roster();
     }
 
@@ -38,13 +51,14 @@ public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt 
         return Decoder.whole(
                 bytes,
                 in -> new ReceiptFile(
-                        RosterChain.decode(MAGIC, in), Transaction.of(in.bytes(Item.MAX_BYTES)), Receipt.decode(in)));
+                        RosterChain.decode(MAGIC, in), Transaction.of(in.bytes(Item.MAX_BYTES)), Receipt.decode(in), in.remaining() > 0 ? Optional.of(Opening.decode(in)) : Optional.empty()));
     }
 
     public byte[] bytes() {
         Encoder out = lineage.encode(MAGIC);
         out.bytes(transaction.bytes());
         receipt.encode(out);
+        opening.ifPresent(shown -> shown.encode(out));
         return out.toBytes();
     }
 }

@@ -92,7 +92,7 @@ public final class RentByHand {
             return;
         }
         Statement.of(client, account, new Statement.Period(readMillis, Long.MAX_VALUE), own)
-                .entries()
+                .unopenedEntries()
                 .map(Statement.Entry::line)
                 .takeWhile(line -> line.position() > readPosition)
                 .forEach(line -> linesByCounterparty

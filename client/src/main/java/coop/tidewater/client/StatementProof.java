@@ -1,5 +1,9 @@
 package coop.tidewater.client;
 
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.SealedReference;
 import static coop.tidewater.protocol.proof.UnprovedException.check;
 
 import coop.tidewater.protocol.Unit;
@@ -50,7 +54,7 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
                 account,
                 period,
                 new Reading<>(present.open(query), present.anchor().header()),
-                new Saver(client.verifier(), account, period.fromMillis(), present, file));
+                new Saver(client.verifier(), account, period.fromMillis(), present, file, new ByteArrayOutputStream()));
     }
 
     public static boolean begins(byte[] file) {
@@ -78,9 +82,20 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
                 .orElseThrow(() -> new UnprovedException("there is no such account"));
 
         var again = new Decoder(file, in.position(), in.remaining());
-        read(heading, account, lineage, in).read(_ -> {});
-        in.finish();
-        return new StatementProof(read(heading, account, lineage, again), asOf);
+        var sealed = new HashMap<Long, SealedReference>();
+        read(heading, account, lineage, in, Statement.Opener.NONE)
+                .unopenedEntries()
+                .map(Statement.Entry::line)
+                .forEach(line -> SealedReference.in(line.reference()).ifPresent(found -> sealed.put(line.position(), found)));
+        var openings = new HashMap<Long, Opening>();
+        while (in.remaining() > 0) {
+            long position = in.varint();
+            Opening opening = Opening.decode(in);
+            SealedReference ofLine = sealed.remove(position);
+            check(ofLine != null && ofLine.isOpenedBy(opening), "a reference is not the one that was sealed");
+            openings.put(position, opening);
+        }
+        return new StatementProof(read(heading, account, lineage, again, line -> Optional.ofNullable(openings.get(line.position()))), asOf);
     }
 
     private static Statement.Heading decodeHeading(Decoder in, Unit unit) {
@@ -95,7 +110,7 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
         }
     }
 
-    private static Statement read(Statement.Heading heading, Account end, Lineage lineage, Decoder in) {
+    private static Statement read(Statement.Heading heading, Account end, Lineage lineage, Decoder in, Statement.Opener opener) {
         Statement.Pages pages = (request, _) -> {
             if (!in.flag()) {
                 return CompletableFuture.completedFuture(
@@ -106,10 +121,10 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
             check(lineage.certifies(block) && earlier.answers(request), "lines are left out that may be of the period");
             return CompletableFuture.completedFuture(Statement.Page.of(earlier, request));
         };
-        return new Statement(heading, end, Long.MAX_VALUE, pages, new Statement.Recorder() {});
+        return new Statement(heading, end, Long.MAX_VALUE, pages, opener, new Statement.Recorder() {});
     }
 
-    private record Saver(Verifier verifier, long account, long fromMillis, Answer present, OutputStream file)
+    private record Saver(Verifier verifier, long account, long fromMillis, Answer present, OutputStream file, ByteArrayOutputStream openings)
             implements Statement.Recorder {
         @Override
         public void begin(Statement.Period covered, Optional<Answer> older) {
@@ -137,6 +152,19 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
                 (before > 1 ? whole.above(lines.get(before - 2).position()) : whole).encode(out);
             }
             write(out);
+        }
+
+        @Override
+        public void opened(long position, Opening opening) {
+            var out = new Encoder().varint(position);
+            opening.encode(out);
+            openings.writeBytes(out.toBytes());
+        }
+
+        @Override
+        public void end() {
+            write(new Encoder().raw(openings.toByteArray()));
+            openings.reset();
         }
 
         private void write(Encoder out) {

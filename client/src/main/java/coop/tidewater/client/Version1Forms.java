@@ -40,7 +40,7 @@ public final class Version1Forms {
         long fromSecond = Math.clamp(
                 request.madeSecond() - SLACK_SECONDS, 0, present.block().timeMillis() / 1000);
         return Statement.of(client, payer, new Statement.Period(1000 * fromSecond, Long.MAX_VALUE), present)
-                .entries()
+                .unopenedEntries()
                 .map(Statement.Entry::line)
                 .filter(line -> line.flow() == StatementLine.Flow.PAID
                         && line.counterparty() == request.recipient()

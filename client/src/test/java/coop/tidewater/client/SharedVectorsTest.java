@@ -1,5 +1,8 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.ShareReferences;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -250,6 +253,9 @@ class SharedVectorsTest {
             case "createClosedSpace" -> new Operation.CreateClosedSpace("Board", true);
             case "post with a seal" ->
                 ((Operation.Publish) operationCalled("post")).under(new Seal(Seal.Purpose.KEY_GROUP, 300));
+            case "sealedTransfer" ->
+                new SealedTransfer(25, new Opening(new byte[16], "Clinic").commitment(), ((ShareReferences) operationCalled("shareReferences")).post());
+            case "shareReferences" -> new ShareReferences(Operation.Publish.unsalted(Post.mailboxOf(9), new byte[40]));
             case "invite" -> new Operation.Invite(2, 9);
             case "join" -> new Operation.Join(2);
             case "expel" -> new Operation.Expel(2, 9, true);

@@ -1,5 +1,8 @@
 package coop.tidewater.cli.user;
 
+import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
 import coop.tidewater.protocol.Unit;
@@ -70,6 +73,11 @@ public final class Words {
                         });
     }
 
+    public static String of(ReceiptFile file) {
+        return of(file.transaction(), file.receipt(), file.lineage().genesis().unit())
+                + file.opening().map(shown -> "\nIt is for \"" + harmless(shown.text()) + "\", as the receipt's file shows.").orElse("");
+    }
+
     public static String ofRow(Outcome outcome) {
         return outcome.verdict() == Verdict.ALREADY_PAID ? "NOT done, because " + WHY_LEFT_OUT : of(outcome);
     }
@@ -95,6 +103,8 @@ public final class Words {
             case Operation.Transfer transfer ->
                 "pays " + unit.format(transfer.amount()) + " to " + AccountName.of(transfer.recipient())
                         + (transfer.reference().isEmpty() ? "" : " for \"" + harmless(transfer.reference()) + "\"");
+            case SealedTransfer sealed -> of(sealed.with(""), unit) + ", with a sealed reference";
+            case ShareReferences share -> "shares sealed references with " + AccountName.of(share.account());
             case Operation.PayRequest request -> of(request.transfer(), unit) + ", as requested";
             case Operation.PayFrom asked ->
                 of(asked.invoice().transfer(), unit) + ", from the treasury " + AccountName.of(asked.treasury());
@@ -279,7 +289,7 @@ public final class Words {
     }
 
     private static String of(Action action, Outcome outcome) {
-        if (outcome.created().isEmpty()) {
+        if (outcome.created().isEmpty() || action.operation() instanceof SealedTransfer) {
             return of(outcome);
         }
         long number = outcome.created().getAsLong();

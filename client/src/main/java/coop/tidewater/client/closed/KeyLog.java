@@ -1,5 +1,6 @@
 package coop.tidewater.client.closed;
 
+import coop.tidewater.client.Hpke;
 import coop.tidewater.client.closed.KeyNote.Grant;
 import coop.tidewater.client.closed.KeyNote.Group;
 import coop.tidewater.client.closed.KeyNote.Holder;

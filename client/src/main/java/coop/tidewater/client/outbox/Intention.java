@@ -37,6 +37,7 @@ import java.util.function.Predicate;
  * @param again the position of an equal action that the member knows of, after which one more is meant
  * @param readPosition that of the read from which the operation was worked out, or 0
  * @param isBesideRent the member's word that a payment which looks like a month's rent is not that
+ * @param isPublic a transfer's reference is not to be sealed
  */
 public record Intention(
         long account,
@@ -44,23 +45,29 @@ public record Intention(
         Operation operation,
         OptionalLong again,
         long readPosition,
-        boolean isBesideRent) {
+        boolean isBesideRent,
+        boolean isPublic) {
     public static Intention of(long account, SigningKey key, Operation operation) {
-        return new Intention(account, key, operation, OptionalLong.empty(), 0, false);
+        return new Intention(account, key, operation, OptionalLong.empty(), 0, false, false);
     }
 
     /** The same once more. This is as safe to repeat, since the action at that position is then no longer the last. */
     public Intention againAfter(long position) {
-        return new Intention(account, key, operation, OptionalLong.of(position), readPosition, isBesideRent);
+        return new Intention(account, key, operation, OptionalLong.of(position), readPosition, isBesideRent, isPublic);
     }
 
     public Intention workedOutAt(long position) {
-        return new Intention(account, key, operation, again, position, isBesideRent);
+        return new Intention(account, key, operation, again, position, isBesideRent, isPublic);
     }
 
     /** Both are meant: the rent, and the payment by hand that looks like it. */
     public Intention besideRent() {
-        return new Intention(account, key, operation, again, readPosition, true);
+        return new Intention(account, key, operation, again, readPosition, true, isPublic);
+    }
+
+    /** Operators can then read it for ever, and so can a payee's program that has no key. */
+    public Intention withPublicReference() {
+        return new Intention(account, key, operation, again, readPosition, isBesideRent, true);
     }
 
     /** Whether the folder keeps such an action for good. */
@@ -69,7 +76,11 @@ public record Intention(
     }
 
     public static boolean asksFor(Action action, Operation operation) {
-        return Arrays.equals(essenceOf(action.operation()), essenceOf(operation));
+        return areAlike(action.operation(), operation);
+    }
+
+    static boolean areAlike(Operation one, Operation other) {
+        return Arrays.equals(essenceOf(one), essenceOf(other));
     }
 
     /** Without what differs each time that the same is asked for. Files are named by it, so it must never change. */
@@ -115,8 +126,8 @@ public record Intention(
     }
 
     /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */
-    boolean isMetBy(Action action) {
-        return asksFor(action, operation) && (hasTheKeyOf(action) || (action.signer() == account && isRemembered()));
+    boolean isMetBy(Action action, OutboxFolder folder) {
+        return folder.asksFor(action, operation) && (hasTheKeyOf(action) || (action.signer() == account && isRemembered()));
     }
 
     boolean hasTheKeyOf(Action action) {

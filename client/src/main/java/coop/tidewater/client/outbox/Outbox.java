@@ -1,5 +1,8 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.client.PublicNames;
+import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
@@ -47,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Signs and sends a member's actions, and keeps each in a folder from before it is sent. Nothing tells the repeat of a payment from a
  * new, equal one, so it does not guess: while an equal one is done, or may yet be, it signs no second. Unlike the rest of the client, it blocks.
+ *
+ * <p>It seals a transfer's reference, unless that is one of the two parties' {@link PublicNames}.
  *
  * {@snippet :
  * var outbox = new Outbox(client, Path.of("till"));
@@ -140,7 +145,7 @@ public final class Outbox {
                         e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
                 return doneAlready(isKeyGone ? spent : List.of(), intent).orElseThrow(() -> e);
             }
-            if (folder.keepAfter(equal, last, action, intent::isMetBy)) {
+            if (folder.keepAfter(equal, last, action, earlier -> intent.isMetBy(earlier, folder))) {
                 return sendInPlaceOf(spent, action, intent);
             }
         }
@@ -195,6 +200,11 @@ public final class Outbox {
     public Sent send(Action action) throws IOException {
         boolean isEarlier = !folder.keep(action);
         Receipt receipt = receiptIn(new Dispatch(client, action).send(), action);
+        if (folder.openingOf(action.operation()).isEmpty()) {
+            for (Opening signedElsewhere : SealedReferences.open(client, action, receipt).stream().toList()) {
+                folder.keep(signedElsewhere);
+            }
+        }
         reopenIfGivenUp(action.signer(), action.operation());
         return new Sent(action, receipt, isEarlier);
     }
@@ -225,7 +235,7 @@ public final class Outbox {
             client.readNewest(new Query.OfAccount(intent.account())).join();
             reopenIfGivenUp(intent.account(), intent.operation());
         }
-        return folder.pending(intent::isMetBy);
+        return folder.pending(earlier -> intent.isMetBy(earlier, folder));
     }
 
     /** The lost action may have hidden an earlier, equal one that still stands. Both are then settled again. */
@@ -234,7 +244,7 @@ public final class Outbox {
                 .filter(last -> client.isGivenUp(last.receipt().block()));
         if (lost.isPresent()) {
             Optional<Action> standing =
-                    folder.closed(action -> action.signer() == account && Intention.asksFor(action, operation)).stream()
+                    folder.closed(action -> action.signer() == account && folder.asksFor(action, operation)).stream()
                             .filter(action -> Sent.successOf(action, Fate.of(client, action))
                                     .isPresent())
                             .findFirst();
@@ -258,6 +268,15 @@ public final class Outbox {
         }
         return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
                 .sign(Version1Forms.ifNeeded(operationFor(intent), client.verifier()));
+    }
+
+    private Operation sealedUnlessAName(long payer, Operation.Transfer transfer) throws IOException {
+        if (transfer.reference().isEmpty() || PublicNames.has(client, payer, transfer.recipient(), transfer.reference())) {
+            return transfer;
+        }
+        Opening opening = Opening.of(transfer.reference());
+        folder.keep(opening);
+        return new SealedReferences(client, payer).seal(transfer.recipient(), transfer.amount(), opening);
     }
 
     /** Those of the collections that may have been paid by hand. */
@@ -301,7 +320,10 @@ public final class Outbox {
     }
 
     /** The ledger pays a request once, so one that is meant once more goes as a plain transfer. */
-    private Operation operationFor(Intention intent) {
+    private Operation operationFor(Intention intent) throws IOException {
+        if (intent.operation() instanceof Operation.Transfer transfer && !intent.isPublic()) {
+            return sealedUnlessAName(intent.account(), transfer);
+        }
         if (intent.again().isPresent()
                 && intent.operation() instanceof Operation.PayRequest request
                 && ClaimCode.in(request.madeSecond()).isEmpty()) {

@@ -1,5 +1,8 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.SealedTransfer;
+import java.io.UncheckedIOException;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -38,6 +41,7 @@ import org.bouncycastle.crypto.params.KeyParameter;
  * pending/ID.action          from before an action is sent until its fate is proved
  * closed/ID.action           then, if it would do harm twice. No program can know that its answer was seen, so this stays for good
  * closed/ACCOUNT-HASH.last   of equal actions, the last that was done, with its receipt
+ * sealed/COMMITMENT          the opening of a sealed reference, by which a repeat is known, sealed or not
  * seen/NETWORK/              how far the ledger has been seen, the next number of each account, and a secret for salts
  * </pre>
  */
@@ -259,8 +263,38 @@ public record OutboxFolder(Path path, Hash network) {
         return path.resolve(folder).resolve(action.id().toString().substring(0, 16) + SUFFIX);
     }
 
+    /** Before its action is kept. */
+    void keep(Opening opening) throws IOException {
+        var out = new Encoder();
+        opening.encode(out);
+        WholeFile.write(openingFile(opening.commitment()), out.toBytes());
+    }
+
+    /** Of a reference that was sealed or sent from this folder. */
+    public Optional<Opening> openingOf(Operation operation) {
+        try {
+            return operation instanceof SealedTransfer sealed && Files.exists(openingFile(sealed.commitment()))
+                    ? Optional.of(Decoder.whole(Files.readAllBytes(openingFile(sealed.commitment())), Opening::decode))
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path openingFile(String commitment) {
+        return path.resolve("sealed").resolve(commitment);
+    }
+
+    boolean asksFor(Action action, Operation operation) {
+        return Intention.areAlike(meaningOf(action.operation()), meaningOf(operation));
+    }
+
+    private Operation meaningOf(Operation operation) {
+        return openingOf(operation).<Operation>map(opening -> ((SealedTransfer) operation).with(opening.text())).orElse(operation);
+    }
+
     private Path lastDoneFile(long account, Operation operation) {
-        Hash asked = Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(operation)));
+        Hash asked = Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(meaningOf(operation))));
         return path.resolve(CLOSED).resolve(account + "-" + asked + ".last");
     }
 

@@ -1,5 +1,6 @@
 package coop.tidewater.client.closed;
 
+import coop.tidewater.client.Hpke;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

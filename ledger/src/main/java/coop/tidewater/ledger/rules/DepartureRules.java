@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -45,6 +47,8 @@ final class DepartureRules {
                 account != signer || change.deed() != ClaimChange.Deed.BILL;
             case WriteRecords asked -> asked.puts().isEmpty();
             case Operation.Transfer _,
+                    SealedTransfer _,
+                    ShareReferences _,
                     Operation.PayRequest _,
                     Operation.PayFrom _,
                     Operation.PayBatch _,

@@ -84,6 +84,7 @@ final class PostRules {
             return Verdict.AUTHORSHIP_UNPROVED;
         }
         if (post.get().author() != signer.number()
+                && post.get().space() != Post.mailboxOf(signer.number())
                 && !members.moderates(signer.number(), post.get().space())) {
             return Verdict.NOT_THE_AUTHOR;
         }

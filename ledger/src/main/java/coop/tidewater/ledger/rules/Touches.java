@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -96,6 +98,9 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case WriteRecords asked -> ofWriting(signer, asked);
             case Operation.InPolls voting -> PollTouches.of(signer, voting);
             case Operation.AdoptBylaws asked -> all(PollTouches.of(asked), ofPending(asked.treasury()));
+            case SealedTransfer _ -> List.of();
+            case ShareReferences share ->
+                find(share.account()).map(_ -> at(Sorts.SHARED_REFERENCES, share.account(), signer)).stream().toList();
             case Operation.NameReader named -> List.of(at(Sorts.READERS, signer, named.reader()));
             case Operation.CreateSpace _, Operation.CreateClosedSpace _ -> List.of(moreRoles(signer));
             case Operation.Erase _ -> rolesOf(signer).hasMore() ? List.of(moreRoles(signer)) : List.of();

@@ -1,5 +1,7 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.SealedTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.action.Operation;
@@ -45,6 +47,18 @@ class SpaceFeedTest extends WithAnArchive {
         long erased = perform(client.erasureOf(7).join());
 
         assertThat(feedOf(ScriptedNode.SQUARE, erased - 1)).containsExactly(erased);
+    }
+
+    @Test
+    void butNotThatOfADroppedSealedReference() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        perform(new SealedTransfer(1, Opening.of("Clinic").commitment(), Operation.Publish.of(Post.mailboxOf(1), textOf(1))));
+        postPages(2, Post.NONE);
+        attestAndDrop(caughtUp());
+        long erased = perform(client.erasureOf(1).join());
+
+        assertThat(feedOf(ScriptedNode.SQUARE, erased - 1)).isEmpty();
     }
 
     private long perform(Operation operation) {

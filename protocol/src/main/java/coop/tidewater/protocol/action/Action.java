@@ -59,8 +59,8 @@ public final class Action implements Transaction {
         in.finish();
         require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
         this.bytes = bytes;
-        this.bareBytes = operation instanceof Operation.Publish post && !post.isBare()
-                ? with(post.bare(), operationStart)
+        this.bareBytes = operation instanceof Operation.WithPost whole && !whole.post().isBare()
+                ? with(whole.bare(), operationStart)
                 : bytes;
         this.id = Hash.of(bareBytes);
     }
@@ -92,7 +92,7 @@ public final class Action implements Transaction {
         var out = new Encoder().octet(VERSION).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
         key.encode(out.varint(signer));
         var signed = new Encoder().raw(out.varint(number).varint(expiryMillis).buffer(), 0, out.size());
-        (operation instanceof Operation.Publish post ? post.bare() : operation).encode(signed);
+        (operation instanceof Operation.WithPost whole ? whole.bare() : operation).encode(signed);
         operation.encode(out);
         sign.apply(message(network, signed.buffer(), signed.size())).encode(out);
         return of(out.toBytes());
@@ -131,7 +131,7 @@ public final class Action implements Transaction {
     }
 
     public boolean lacksItsBody() {
-        return operation instanceof Operation.Publish post && post.isBare();
+        return operation instanceof Operation.WithPost carrier && carrier.post().isBare();
     }
 
     /** As a block holds it: a post without its body. Not a copy: never change it. */
@@ -141,8 +141,8 @@ public final class Action implements Transaction {
 
     /** The length with which it travels, whichever form this is. */
     public int wholeLength() {
-        return operation instanceof Operation.Publish post
-                ? bareBytes.length - Hash.BYTES + Post.SALT_BYTES + post.textBytes()
+        return operation instanceof Operation.WithPost carrier
+                ? bareBytes.length - Hash.BYTES + Post.SALT_BYTES + carrier.post().textBytes()
                 : bytes.length;
     }
 

@@ -18,6 +18,7 @@ public record Kind(int tag, Function<Decoder, Operation> fields, Funding funding
     public enum Funding {
         /** A few still pass, from the reserve, if others have spent the co-op's quotas. */
         PAYMENT(Quota.BUSINESS, Quota.HISTORY),
+        SEALED_PAYMENT(Quota.BUSINESS, Quota.POSTS),
         BUSINESS(Quota.BUSINESS, Quota.HISTORY),
         PERSONAL(Quota.PERSONAL, Quota.HISTORY),
         POST(Quota.PERSONAL, Quota.POSTS),

@@ -34,6 +34,7 @@ public sealed interface Operation
                 PollOperations.AdoptBylaws,
                 Operation.OfAccess,
                 Operation.WithNewKey,
+                Operation.WithPost,
                 Operation.OfCredit,
                 Operation.OfMembership,
                 Operation.InSpace,
@@ -85,6 +86,13 @@ public sealed interface Operation
         default Subject subject(long signer) {
             return Subject.CREATED;
         }
+    }
+
+    /** It carries a body that can be erased. What is signed, and kept in a block, is its bare form. */
+    sealed interface WithPost extends Operation permits Publish, SealedTransfer, ShareReferences {
+        Publish post();
+
+        Operation bare();
     }
 
     sealed interface OfCredit extends Operation permits SetCreditLimit {}
@@ -150,6 +158,8 @@ public sealed interface Operation
                 SetRole.KIND,
                 Publish.KIND,
                 Publish.SEALED,
+                SealedTransfer.KIND,
+                ShareReferences.KIND,
                 Erase.KIND,
                 AppointSteward.KIND,
                 Propose.KIND,

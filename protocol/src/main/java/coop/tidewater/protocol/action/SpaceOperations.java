@@ -175,7 +175,7 @@ public sealed interface SpaceOperations permits Operation {
      * @param body the salt and the text; empty in the bare form
      * @param seal present exactly if the space is closed
      */
-    record Publish(long space, int textBytes, Hash bodyHash, byte[] body, Optional<Seal> seal) implements InSpace {
+    record Publish(long space, int textBytes, Hash bodyHash, byte[] body, Optional<Seal> seal) implements InSpace, Operation.WithPost {
         static final Kind KIND =
                 new Kind(9, in -> decode(Optional.empty(), in), Funding.POST, Retry.ADDS, Creates.POST);
         static final Kind SEALED =
@@ -224,11 +224,17 @@ public sealed interface SpaceOperations permits Operation {
             return body.length == 0;
         }
 
-        Publish bare() {
+        @Override
+        public Publish post() {
+            return this;
+        }
+
+        @Override
+        public Publish bare() {
             return new Publish(space, textBytes, bodyHash, new byte[0], seal);
         }
 
-        private static Publish decode(Optional<Seal> seal, Decoder in) {
+        static Publish decode(Optional<Seal> seal, Decoder in) {
             long space = in.varint();
             int textBytes = in.varint(Post.MAX_TEXT_BYTES);
             byte[] body = in.raw(in.flag() ? Post.SALT_BYTES + textBytes : 0);

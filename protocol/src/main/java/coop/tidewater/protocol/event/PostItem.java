@@ -13,6 +13,9 @@ final class PostItem {
     private static final int KEY_BYTES = 32;
     private static final int PUBLISH = 9;
     private static final int PUBLISH_SEALED = 82;
+    private static final int SEALED_TRANSFER = 130;
+    private static final int SHARE_REFERENCES = 131;
+    private static final int COMMITMENT_BYTES = 20;
     private static final int SALT_BYTES = 16;
 
     private PostItem() {}
@@ -23,14 +26,15 @@ final class PostItem {
         int keyAt = afterVarint(bytes, offset + 1 + NETWORK_TAG_BYTES, signatureAt);
         int expiryAt = afterVarint(bytes, keyAt + KEY_BYTES, signatureAt);
         int kindAt = afterVarint(bytes, expiryAt, signatureAt);
-        if (kindAt >= signatureAt
-                || bytes[offset] != VERSION
-                || (bytes[kindAt] != PUBLISH && bytes[kindAt] != PUBLISH_SEALED)) {
+        if (kindAt >= signatureAt || bytes[offset] != VERSION) {
             return Optional.empty();
         }
-        int spaceAt = bytes[kindAt] == PUBLISH
-                ? kindAt + 1
-                : afterVarint(bytes, afterVarint(bytes, kindAt + 1, signatureAt), signatureAt);
+        int spaceAt = switch (Byte.toUnsignedInt(bytes[kindAt])) {
+            case PUBLISH, SHARE_REFERENCES -> kindAt + 1;
+            case PUBLISH_SEALED -> afterVarint(bytes, afterVarint(bytes, kindAt + 1, signatureAt), signatureAt);
+            case SEALED_TRANSFER -> afterVarint(bytes, kindAt + 1, signatureAt) + COMMITMENT_BYTES;
+            default -> signatureAt;
+        };
         int textLengthAt = afterVarint(bytes, spaceAt, signatureAt);
         int flagAt = afterVarint(bytes, textLengthAt, signatureAt);
         int bodyBytes = signatureAt - flagAt - 1;

@@ -19,6 +19,9 @@ public record Post(long space, long author, long timeMillis, long previous, Hash
     /** The author of a closed space's key notes. Others' posts depend on them, so whoever sent one cannot erase it. */
     public static final long NOBODY = 1L << 40;
 
+    /** From here on a post's space is an account's mailbox, which holds the envelopes of sealed references. */
+    public static final long FIRST_MAILBOX = 1L << 40;
+
     /** Posts are stored, fetched and archived in pages. A page is a subtree of the posts' tree, so many levels high. */
     public static final int PAGE_LEVELS = 8;
 
@@ -28,6 +31,10 @@ public record Post(long space, long author, long timeMillis, long previous, Hash
     public static final int VOLUME_LEVELS = 18;
 
     public static final int PAGES_PER_VOLUME = 1 << (VOLUME_LEVELS - PAGE_LEVELS);
+
+    public static long mailboxOf(long account) {
+        return FIRST_MAILBOX + account;
+    }
 
     public boolean hasBody(byte[] body) {
         return bodyHash.equals(Hash.of(body));

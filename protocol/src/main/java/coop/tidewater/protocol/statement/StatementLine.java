@@ -86,6 +86,11 @@ public record StatementLine(
         return leaf.transaction() instanceof Action action ? action.signer() : NOT_SIGNED;
     }
 
+    /** For showing: the account's chain has the line as it was. */
+    public StatementLine withReference(String shown) {
+        return new StatementLine(position, timeMillis, number, verdict, flow, counterparty, amount, shown);
+    }
+
     /** What it added to the account's balance. */
     public long change() {
         return switch (flow) {

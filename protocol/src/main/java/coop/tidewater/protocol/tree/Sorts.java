@@ -64,6 +64,9 @@ public final class Sorts {
     public static final Sort<Long, PublicKey> READERS =
             byNumber(48, Owner.Kind.ACCOUNT, PublicKey::decode, PublicKey::encode);
 
+    /** By sender, the post of their newest share of the keys to sealed references. */
+    public static final Sort<Long, Long> SHARED_REFERENCES = new Sort<>(80, Owner.Kind.ACCOUNT, Format.NUMBER, Format.NUMBER);
+
     /** Those that a steward has set, by account. They are not in the co-op's tree, which every member may read. */
     public static final Sort<Long, CreditLine> CREDIT_LINES =
             byNumber(25, Owner.Kind.ACCOUNT, CreditLine::decode, CreditLine::encode);
@@ -136,6 +139,7 @@ public final class Sorts {
             REQUESTS_SUMMARY,
             REQUESTS,
             READERS,
+            SHARED_REFERENCES,
             CREDIT_LINES,
             MEMBERS,
             MODERATORS,

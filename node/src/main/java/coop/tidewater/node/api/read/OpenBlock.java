@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.read;
 
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
@@ -118,7 +119,7 @@ public final class OpenBlock {
                 if (leaf.outcome().succeeded()
                         && leaf.transaction() instanceof Action action
                         && action.operation() instanceof Operation.Erase erase) {
-                    found.computeIfAbsent(subjectOfPost(erase.post()), _ -> new ArrayList<>())
+                    found.computeIfAbsent(subjectOf(erase), _ -> new ArrayList<>())
                             .add(header().firstPosition() + index);
                 }
             }
@@ -128,15 +129,20 @@ public final class OpenBlock {
     }
 
     /** The record in an erasure's proof will not do, since the rules do not check a proof that they have no need of. */
-    private long subjectOfPost(long post) {
-        var query = new Query.OfPostRecord(post);
+    private long subjectOf(Operation.Erase erase) {
+        var query = new Query.OfPostRecord(erase.post());
         try {
             return ledger.read(query)
                     .open(query)
                     .map(record -> spaceAsSubject(record.space()))
                     .orElse(UNKNOWN_SPACE);
         } catch (ArchivedException | NotHeldException _) {
-            return UNKNOWN_SPACE;
+            // A sealed reference's record names a payment's two parties, which no space's follower may learn.
+            return erase.proof()
+                    .map(proof -> proof.record().space())
+                    .filter(space -> space >= Post.FIRST_MAILBOX)
+                    .map(OpenBlock::spaceAsSubject)
+                    .orElse(UNKNOWN_SPACE);
         }
     }
 

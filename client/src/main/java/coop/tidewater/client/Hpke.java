@@ -1,4 +1,4 @@
-package coop.tidewater.client.closed;
+package coop.tidewater.client;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -13,18 +13,18 @@ import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.BigIntegers;
 
 /** RFC 9180 in its base mode, with X25519, HKDF-SHA256 and AES-128-GCM. */
-final class Hpke {
-    static final int KEY_BYTES = 32;
-    static final int OVERHEAD_BYTES = KEY_BYTES + 16;
+public final class Hpke {
+    public static final int KEY_BYTES = 32;
+    public static final int OVERHEAD_BYTES = KEY_BYTES + 16;
 
     private static final BigInteger PRIME = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
     private static final byte[] NOTHING = {};
 
     private Hpke() {}
 
-    record KeyPair(AsymmetricCipherKeyPair keys) {
+    public record KeyPair(AsymmetricCipherKeyPair keys) {
         /** The X25519 form of a device's key. */
-        static KeyPair of(SigningKey device) {
+        public static KeyPair of(SigningKey device) {
             var digest = new SHA512Digest();
             var expanded = new byte[digest.getDigestSize()];
             digest.update(device.seed(), 0, SigningKey.SEED_BYTES);
@@ -33,16 +33,16 @@ final class Hpke {
                     suite().deserializePrivateKey(Arrays.copyOf(expanded, KEY_BYTES), recipientOf(device.publicKey())));
         }
 
-        static KeyPair derivedFrom(Hash seed) {
+        public static KeyPair derivedFrom(Hash seed) {
             return new KeyPair(suite().deriveKeyPair(seed.bytes()));
         }
 
-        byte[] recipient() {
+        public byte[] recipient() {
             return suite().serializePublicKey(keys.getPublic());
         }
 
         /** Empty if it was sealed for another key or context, or is no ciphertext at all. */
-        Optional<byte[]> open(Hash context, byte[] sealed) {
+        public Optional<byte[]> open(Hash context, byte[] sealed) {
             if (sealed.length < OVERHEAD_BYTES) {
                 return Optional.empty();
             }
@@ -56,7 +56,7 @@ final class Hpke {
     }
 
     /** The same point on the Montgomery curve (RFC 7748, section 4.1). */
-    static byte[] recipientOf(PublicKey device) {
+    public static byte[] recipientOf(PublicKey device) {
         BigInteger y = new BigInteger(1, Arrays.reverse(device.bytes())).clearBit(255);
         BigInteger below = BigInteger.ONE.subtract(y).mod(PRIME);
         BigInteger u = below.signum() == 0
@@ -68,7 +68,7 @@ final class Hpke {
     }
 
     /** Empty if the recipient is a point of small order, which is nobody's key. */
-    static Optional<byte[]> seal(byte[] recipient, Hash context, byte[] plain) {
+    public static Optional<byte[]> seal(byte[] recipient, Hash context, byte[] plain) {
         HPKE suite = suite();
         try {
             var sender = suite.setupBaseS(suite.deserializePublicKey(recipient), context.bytes());

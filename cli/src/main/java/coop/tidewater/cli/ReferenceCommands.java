@@ -1,0 +1,46 @@
+package coop.tidewater.cli;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.cli.user.CommandException;
+import java.io.IOException;
+import java.util.Optional;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.action.SealedReference;
+import coop.tidewater.client.SealedReferences;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.cli.user.Session;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "reference", description = "Erase a payment's sealed reference, or let new keys read old ones.")
+final class ReferenceCommands {
+    @Command(name = "erase", description = "As its payer or payee, erase it for both. The payment stays.")
+    void erase(
+            @Mixin Acting acting, @Parameters(paramLabel = "POSITION", description = "The payment's, from a statement.") long position)
+            throws IOException {
+        acting.perform(session -> {
+            Response.Entry entry = session.client().entryAt(position).join();
+            SealedReference sealed = Optional.of(entry.transaction())
+                    .filter(paid -> paid instanceof Action action && action.operation() instanceof SealedTransfer)
+                    .flatMap(paid -> paid.credit(entry.receipt().outcome()))
+                    .flatMap(credit -> SealedReference.in(credit.reference()))
+                    .orElseThrow(() -> new CommandException("position " + position + " has no sealed reference"));
+            return session.client().erasureOf(sealed.post()).join();
+        });
+    }
+
+    @Command(
+            name = "share",
+            description = "Let an account's present keys read the references of its payments with you, as after its recovery. Name your own for all.")
+    void share(@Mixin Acting acting, @Parameters(paramLabel = "ACCOUNT", description = MemberCommands.ACCOUNT_HELP) String account)
+            throws IOException {
+        long party = acting.wallet().account(account);
+        try (Session session = acting.open()) {
+            long count = new SealedReferences(session.client(), session.accountOf(acting.key()))
+                    .shareWith(party, session.signerOf(acting.key(), true));
+            acting.home().say("References shared with " + AccountName.of(party) + ": " + count + ".");
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package coop.tidewater.cli;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.io.UncheckedIOException;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.outbox.WholeFile;
+import static org.assertj.core.api.Assertions.assertThat;
+/** On a private network. Each device has a folder with only its own key. */
+@Timeout(300)
+class SealedReferencesTest {
+    private SmallNetwork network;
+    private Terminal terminal;
+
+    @Test
+    void onlyItsPartiesReadAReferenceUntilOneErasesIt(@TempDir Path folder) throws Exception {
+        try (var started = new SmallNetwork(folder, true)) {
+            network = started;
+            terminal = new Terminal(folder);
+            String pay = "pay 1-95 5 --reference Oncologist --as alice";
+            assertThat(on("alice", pay)).contains("with a sealed reference: done.", "for \"Oncologist\"");
+            assertThat(on("bob", "statement 1-95")).contains(",Oncologist,");
+            assertThat(on("operator0", "statement 1-95")).contains(",(sealed),");
+            for (String repeat : List.of(pay, pay + " --public")) {
+                assertThat(terminal.fails("alice", repeat)).contains("--again 1");
+            }
+            showsItToAnAuditor();
+            followsChangedPhonesAndARecovery();
+
+            assertThat(terminal.fails("operator0", "reference erase 1 --as operator0")).contains("NOT done");
+            on("found", "reference erase 1 --as found");
+            assertThat(on("alice", "statement 0-98") + on("found", "statement 1-95")).doesNotContain("Oncologist");
+            assertThat(on("carol", "verify @1.receipt")).contains("Oncologist");
+            leavesNamesPlainAndSaysSo();
+        }
+        try (Stream<Path> files = Files.walk(folder.resolve("net"))) {
+            assertThat(files.filter(Files::isRegularFile).map(SealedReferencesTest::contentsOf)
+                    .flatMap(contents -> Stream.of("Order9", "Oncologist", "Plumber").filter(contents::contains))).containsOnly("Order9");
+        }
+    }
+
+    private void showsItToAnAuditor() throws IOException {
+        on("bob", "outcome 1 --receipt @1.receipt");
+        on("alice", "statement 0-98 --out @all.csv");
+        assertThat(on("carol", "verify @1.receipt")).contains("for \"Oncologist\"");
+        on("carol", "verify @all.csv");
+        for (String name : List.of("1.receipt", "all.csv", "all.csv.proof")) {
+            String changed = contentsOf(network.folder.resolve(name)).replace("Oncologist", "Bookseller");
+            Files.writeString(network.folder.resolve("false-" + name), changed, StandardCharsets.ISO_8859_1);
+        }
+        for (String name : List.of("1.receipt", "all.csv")) {
+            assertThat(terminal.fails("carol", "verify @false-" + name)).contains("not the one that was sealed");
+        }
+    }
+
+    private void followsChangedPhonesAndARecovery() throws Exception {
+        on("carol", "pay 1-95 6 --reference Plumber --as carol");
+        network.succeeds("key new phone");
+        on("bob", "key rotate " + network.succeeds("key code phone --for 1-95").strip() + " --as bob");
+        network.wallet().link(network.wallet().key("phone"), 1);
+        assertThat(on("phone", "statement 1-95")).contains(",Oncologist,", ",Plumber,");
+
+        on("phone", "access guardians 0-98 2-92 --delay 1 --as phone");
+        network.succeeds("key new found");
+        for (String guardian : List.of("alice", "carol")) {
+            on(guardian, "access recover " + network.succeeds("key code found --for 1-95").strip() + " --for 1-95 --as " + guardian);
+        }
+        network.wallet().link(network.wallet().key("found"), 1);
+        while (terminal.run(folderOf("found"), "balance 1-95" + atOneNode()).exitCode() != 0) {
+            Thread.sleep(100);
+        }
+        assertThat(on("found", "statement 1-95")).doesNotContain("Oncologist", "Plumber");
+        on("alice", "pay 2-92 1 --reference Other --as alice");
+        assertThat(on("alice", "reference share 1-95 --as alice")).contains("1-95: 1.");
+        assertThat(on("found", "statement 1-95")).contains(",Oncologist,").doesNotContain("Plumber");
+    }
+
+    private void leavesNamesPlainAndSaysSo() throws IOException {
+        on("alice", "mandate monthly Rent 2-92 100 --as alice");
+        assertThat(on("alice", "pay 2-92 100 --reference rent --as alice")).contains("operators can read this");
+        assertThat(on("alice", "claim list 0-98")).doesNotContain("Rent");
+
+        on("carol", "claim invoice 0-98 No.7 50 --as carol");
+        String invoice = "pay 2-92 50 --reference no.7 --as alice";
+        assertThat(on("alice", invoice)).contains("operators can read this");
+        // This folder remembers nothing of it.
+        assertThat(network.fails(invoice + atOneNode())).contains("paid already");
+
+        on("alice", "pay 2-92 3 --reference Order9 --public --as alice");
+        on("alice", "pay 2-92 4 --reference sealed:0:" + "0".repeat(40) + " --public --as alice");
+        assertThat(on("carol", "statement 2-92")).contains(",Order9,", ",(sealed),", ",Other,");
+    }
+
+    private String on(String device, String line) throws IOException {
+        return terminal.succeeds(folderOf(device), line + (line.startsWith("verify") ? "" : atOneNode()));
+    }
+
+    /** So that each folder sees what the others have done. */
+    private String atOneNode() {
+        return " --node " + network.config().api();
+    }
+
+    private String folderOf(String device) throws IOException {
+        var wallet = new Wallet(network.folder.resolve(device));
+        if (!wallet.hasKey(device)) {
+            wallet.save(network.wallet().network());
+            String file = "keys/" + device + ".key";
+            WholeFile.write(wallet.path().resolve(file), Files.readString(network.wallet().path().resolve(file)));
+        }
+        return device;
+    }
+
+    private static String contentsOf(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.crypto.Hash;
+import java.util.List;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.ShareReferences;
+import coop.tidewater.protocol.tree.Sorts;
+import org.junit.jupiter.api.Test;
+import coop.tidewater.protocol.action.Verdict;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+class SealedTransfersTest {
+    private static final long PAYER = 4;
+    private static final long PAYEE = 9;
+    private static final Opening OPENING = Opening.of("Rent");
+
+    private final Town town = new Town();
+    private final Ledger ledger = town.open();
+
+    @Test
+    void onlyAPaymentThatIsDoneLeavesAnEnvelopeAndOnlyItsPartiesEraseThat() {
+        assertThat(town.perform(ledger, PAYER, sealed(PAYEE, 101)).verdict()).isEqualTo(Verdict.INSUFFICIENT_FUNDS);
+        assertThat(town.perform(ledger, PAYER, sealed(1L << 62, 1)).verdict()).isEqualTo(Verdict.NO_SUCH_ACCOUNT);
+        long post = Town.OLD_POSTS;
+        for (long party : List.of(PAYER, PAYEE)) {
+            assertThat(town.perform(ledger, PAYER, sealed(PAYEE, 5))).isEqualTo(Outcome.creating(post));
+            assertThat(town.perform(ledger, Town.STEWARD, Town.erasure(ledger, post)).verdict()).isEqualTo(Verdict.NOT_THE_AUTHOR);
+            assertThat(town.perform(ledger, party, Town.erasure(ledger, post))).isEqualTo(Outcome.DONE);
+            assertThat(read(new Query.OfPost(post++)).isErased()).isTrue();
+        }
+        assertThat(read(new Query.OfAccount(PAYEE)).balance()).isEqualTo(Town.BALANCE + 10);
+    }
+
+    @Test
+    void aTreasurysKeyCannotPaySo() {
+        town.perform(ledger, PAYER, new Operation.Vote(PAYER, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(5, 6, 7), 2))));
+        assertThat(town.perform(ledger, PAYER, sealed(PAYEE, 5)).verdict()).isEqualTo(Verdict.NO_MANDATE);
+    }
+
+    @Test
+    void eachSendersSharesAreAChainThatOnlyItPaysFor() {
+        long before = memoryOf(PAYER);
+        long ofPayee = memoryOf(PAYEE);
+        for (long sender : List.of(PAYER, Town.STEWARD, PAYER)) {
+            town.perform(ledger, sender, new ShareReferences(envelopeFor(PAYEE)));
+        }
+        long newest = read(new Query.OfEntry<>(Sorts.SHARED_REFERENCES, PAYEE, PAYER));
+        assertThat(read(new Query.OfPostRecord(newest)).previous()).isEqualTo(newest - 2);
+        assertThat(List.of(memoryOf(PAYER), memoryOf(PAYEE))).containsExactly(before + 32, ofPayee);
+        assertThat(town.perform(ledger, PAYER, new ShareReferences(envelopeFor(1L << 62))).verdict()).isEqualTo(Verdict.NO_SUCH_ACCOUNT);
+    }
+
+    @Test
+    void neitherABlockNorEvidenceHoldsAnEnvelope() {
+        for (Operation operation : List.of(sealed(PAYEE, 300), new ShareReferences(envelopeFor(PAYEE)))) {
+            Action whole = town.action(PAYER, operation);
+            Action bare = Action.of(whole.bareBytes());
+            assertThat(new String(bare.bytes(), UTF_8)).doesNotContain("ciphertext");
+            assertThat(Payload.of(List.of(whole.toItem())).excerpt(0).item().bytes()).isEqualTo(bare.bytes());
+            assertThat(bare.wholeLength()).isEqualTo(whole.bytes().length);
+            Hash network = ledger.genesis().hash();
+            assertThat(List.of(whole.verifies(network), bare.isSigned(network), bare.verifies(network))).containsExactly(true, true, false);
+        }
+    }
+
+    private static Operation sealed(long payee, long amount) {
+        return new SealedTransfer(amount, OPENING.commitment(), envelopeFor(payee));
+    }
+
+    private static Operation.Publish envelopeFor(long account) {
+        return Operation.Publish.of(Post.mailboxOf(account), "ciphertext".getBytes(UTF_8));
+    }
+
+    private long memoryOf(long account) {
+        return read(new Query.OfAccount(account)).usage().of(Quota.MEMORY);
+    }
+
+    private <T> T read(Query<T> query) {
+        return ledger.read(query).open(query).orElseThrow();
+    }
+}

@@ -1,0 +1,114 @@
+import type { Client } from "./client.ts";
+import { pairOfDevice } from "./closed/hpke.ts";
+import type { Trying } from "./failover.ts";
+import { changeOf, type Line } from "./lines.ts";
+import { Opening, opens, sealedReferenceIn } from "./opening.ts";
+import { queries } from "./queries.ts";
+import { contentsOf, contextOf, type OpeningDevice, Secret, secretOf } from "./reference-envelope.ts";
+import { isDenial } from "./setback.ts";
+import { SHARED_REFERENCES } from "./sorts.ts";
+import { list, record, varint } from "./wire.ts";
+
+export const SECRETS_PER_SHARE = 600;
+export const SharedSecrets = list(record({ post: varint, secret: Secret }), SECRETS_PER_SHARE);
+
+const READS_AT_ONCE = 128;
+/** Of one sender, who could otherwise keep a reader busy for good. */
+const MAX_SHARES_READ = 256;
+
+/** `locked`: it is for none of these keys. `unavailable`: no node gave it, this time. */
+export type Unsealed =
+  | { readonly state: "open"; readonly post: bigint; readonly secret: Uint8Array; readonly opening: Opening }
+  | { readonly state: "erased" | "locked" | "unavailable" };
+
+/** Opens one account's sealed references, with the keys that the client reads as for it. */
+export class ReferenceReader {
+  readonly #shared = new Map<bigint, Promise<Map<bigint, Uint8Array>>>();
+  #devices: Promise<OpeningDevice[]> | undefined;
+
+  constructor(
+    private readonly client: Client,
+    private readonly account: bigint,
+    private readonly trying: Trying = {},
+  ) {}
+
+  /** By position, for those of the account's lines that have a sealed reference. */
+  async open(lines: readonly Line[]): Promise<Map<bigint, Unsealed>> {
+    const found = new Map<bigint, Unsealed>();
+    const all = lines.flatMap((line) => {
+      const sealed = sealedReferenceIn(line.reference);
+      return sealed ? { line, ...sealed } : [];
+    });
+    for (let first = 0; first < all.length; first += READS_AT_ONCE) {
+      const part = all.slice(first, first + READS_AT_ONCE);
+      const hasKeys = (await this.#ownDevices()).length > 0;
+      const posts = hasKeys ? await this.#read(part.map(({ post }) => post)).catch(() => undefined) : [];
+      await Promise.all(
+        part.map(async (sealed, at) => {
+          const text = posts?.[at]?.text;
+          const state = !posts ? "unavailable" : posts[at] ? "erased" : "locked";
+          const unsealed = text && (await this.#unseal(sealed, text).catch(() => ({ state: "unavailable" }) as const));
+          found.set(sealed.line.position, unsealed ?? { state });
+        }),
+      );
+    }
+    return found;
+  }
+
+  async #unseal(sealed: { line: Line; post: bigint; commitment: Uint8Array }, envelope: Uint8Array): Promise<Unsealed> {
+    const { line, post } = sealed;
+    const [payer, payee] = changeOf(line) > 0n ? [line.counterparty, this.account] : [this.account, line.counterparty];
+    const context = contextOf(this.client.verifier.network, payer, payee);
+    const secret =
+      (await secretOf(envelope, context, await this.#ownDevices())) ??
+      (await this.#sharedBy(this.account)).get(post) ??
+      (await this.#sharedBy(line.counterparty)).get(post);
+    const opening = secret && (await contentsOf(Opening, envelope, context, secret));
+    return opening && opens(opening, sealed) ? { state: "open", post, secret, opening } : { state: "locked" };
+  }
+
+  #ownDevices(): Promise<OpeningDevice[]> {
+    this.#devices ??= Promise.all(
+      this.client.keysOf(this.account).map((device) =>
+        pairOfDevice(device).then(
+          (pair) => [{ key: device.publicKey, pair }],
+          () => [],
+        ),
+      ),
+    ).then((found) => found.flat());
+    return this.#devices;
+  }
+
+  /** A plain reference may name a stranger's post, which must not hide the others. */
+  async #read(posts: readonly bigint[]): Promise<({ text?: Uint8Array; previous?: bigint } | undefined)[]> {
+    try {
+      return (await this.client.readNewest(posts.map(queries.post), this.trying)).map(({ value }) => value);
+    } catch (error) {
+      if (!isDenial(error)) throw error;
+      return posts.length === 1 ? [undefined] : (await Promise.all(posts.map((post) => this.#read([post])))).flat();
+    }
+  }
+
+  #sharedBy(sender: bigint): Promise<Map<bigint, Uint8Array>> {
+    const secrets = this.#shared.get(sender) ?? this.#readShares(sender);
+    this.#shared.set(sender, secrets);
+    return secrets;
+  }
+
+  async #readShares(sender: bigint): Promise<Map<bigint, Uint8Array>> {
+    const secrets = new Map<bigint, Uint8Array>();
+    const context = contextOf(this.client.verifier.network, sender, this.account);
+    const [newest] = await this.client.readNewest(
+      [queries.entry(SHARED_REFERENCES, this.account, sender)],
+      this.trying,
+    );
+    for (let next = newest?.value, count = 0; next !== undefined && count < MAX_SHARES_READ; count++) {
+      const [{ text, previous } = {}] = await this.#read([next]);
+      const own = text && (await secretOf(text, context, await this.#ownDevices()));
+      for (const { post, secret } of (own && (await contentsOf(SharedSecrets, text, context, own))) ?? [])
+        secrets.set(post, secret);
+      next = previous;
+    }
+    return secrets;
+  }
+}

@@ -1,0 +1,118 @@
+/** Sealing a transfer's reference, and passing old ones on. An `Outbox` seals by itself, and `statement` opens. */
+import { accessOf } from "./access.ts";
+import { type Operation, salted } from "./actions.ts";
+import type { Client } from "./client.ts";
+import { Dues } from "./dues.ts";
+import type { Trying } from "./failover.ts";
+import type { Member } from "./member.ts";
+import { commitmentOf, MAX_OPENING_BYTES, Opening } from "./opening.ts";
+import { isSameName } from "./payment-name.ts";
+import { type Query, queries, type Reading } from "./queries.ts";
+import { contextOf, sealEnvelope } from "./reference-envelope.ts";
+import { ReferenceReader, SECRETS_PER_SHARE, SharedSecrets, type Unsealed } from "./reference-reader.ts";
+import type { Account } from "./state.ts";
+import { rowsBefore } from "./statement.ts";
+import { MAX_VARINT } from "./wire.ts";
+
+/** An invoice that is paid has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
+const SEARCHED_LINES = 1_000;
+
+type Transfer = Operation & { kind: "transfer" };
+
+const newest = async <T>(client: Client, query: Query<T>, trying: Trying) =>
+  (await client.readNewest([query], trying))[0] as Reading<T>;
+
+/**
+ * Whether its reference is on the ledger already, as a name between these two. It must then stay plain, since the ledger counts a
+ * payment for a rent or an invoice only by that. A network of version 1 can seal nothing.
+ */
+export async function hasPublicName(
+  { client, account }: Member,
+  transfer: Transfer,
+  trying: Trying = {},
+): Promise<boolean> {
+  const recipient = BigInt(transfer.recipient);
+  const isMeant = ({ name }: { name: string }) => isSameName(name, transfer.reference ?? "");
+  const { value: own, time } = await newest(client, queries.account(account), trying);
+  if (!own || client.verifier.roster(client.verifier.epochId.number).version === 1n) return true;
+  if (
+    accessOf(own, time).mandates.some(
+      (rent) => rent.kind === "monthly" && rent.recipient === recipient && isMeant(rent),
+    )
+  )
+    return true;
+  const dues = new Dues(client, account, { party: recipient, read: (query) => newest(client, query, trying) });
+  // In this order, an invoice that is accepted meanwhile is in one of the lists.
+  if (own.tree && [...(await dues.offered()), ...(await dues.owedBy())].some(isMeant)) return true;
+  try {
+    let searched = 0;
+    for await (const rows of rowsBefore(client, account, own, { ...trying, count: BigInt(SEARCHED_LINES) })) {
+      const paid = rows.filter(({ line }) => line.flow === "paid" && line.counterparty === recipient);
+      if (paid.some(({ line }) => isMeant({ name: line.reference }))) return true;
+      searched += rows.length;
+      if (searched >= SEARCHED_LINES) break;
+    }
+  } catch {
+    // Old lines that no node gives must not stop a payment.
+  }
+  return false;
+}
+
+/** For the present devices of both parties. */
+export async function sealTransfer(
+  member: Member,
+  { recipient, amount }: Transfer,
+  opening: Opening,
+  trying: Trying = {},
+): Promise<Operation> {
+  const devices = await devicesOf(member.client, [member.account, recipient], trying);
+  const padded = new Uint8Array(MAX_OPENING_BYTES);
+  padded.set(Opening.encode(opening));
+  const body = await envelopeFor(member, recipient, devices, padded);
+  return { kind: "sealedTransfer", amount, commitment: commitmentOf(opening), recipient, body };
+}
+
+/** With the key that a pending recovery would give an account to. */
+async function devicesOf(client: Client, accounts: readonly bigint[], trying: Trying): Promise<Uint8Array[]> {
+  return (await client.readNewest(accounts.map(queries.card), trying)).flatMap(({ value, time }) =>
+    value ? [...accessOf(value, time).keys, ...accessOf(value, MAX_VARINT).keys] : [],
+  );
+}
+
+async function envelopeFor({ client, account }: Member, addressee: bigint, devices: Uint8Array[], plain: Uint8Array) {
+  return salted(await sealEnvelope(contextOf(client.verifier.network, account, addressee), devices, plain));
+}
+
+/** Lets a key that is about to join or replace the member's read all that this one can. Gives how many references those are. */
+export const handOverReferences = (member: Member, device: Uint8Array, trying: Trying = {}) =>
+  share(member, member.account, [device], trying);
+
+/** Lets that account's present devices read the references of its payments with the member, as after its recovery. */
+export const shareReferences = async (member: Member, party: bigint, trying: Trying = {}) =>
+  share(member, party, await devicesOf(member.client, [party], trying), trying);
+
+/** What it has gathered is sent even if the rest cannot be read. */
+async function share(member: Member, party: bigint, devices: Uint8Array[], trying: Trying): Promise<number> {
+  const { client, account } = member;
+  const reader = new ReferenceReader(client, account, trying);
+  const found: Unsealed[] = [];
+  try {
+    const own = (await newest(client, queries.account(account), trying)).value as Account;
+    for await (const rows of rowsBefore(client, account, own, trying)) {
+      const lines = rows.map(({ line }) => line).filter((line) => party === account || party === line.counterparty);
+      for (const each of (await reader.open(lines)).values()) found.push(each);
+    }
+  } catch {
+    found.push({ state: "unavailable" });
+  }
+  const gathered = found.filter((each) => each.state === "open");
+  for (let first = 0; first < gathered.length; first += SECRETS_PER_SHARE) {
+    const plain = SharedSecrets.encode(gathered.slice(first, first + SECRETS_PER_SHARE));
+    await member.act(
+      { kind: "shareReferences", account: party, body: await envelopeFor(member, party, devices, plain) },
+      trying,
+    );
+  }
+  if (found.some(({ state }) => state === "unavailable")) throw new Error("some references were given by no node");
+  return gathered.length;
+}
