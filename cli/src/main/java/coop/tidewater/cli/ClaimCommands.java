@@ -88,7 +88,10 @@ final class ClaimCommands {
     void invoice(
             @Mixin Party party,
             @Parameters(paramLabel = "DEBTOR", description = DEBTOR_HELP) String debtor,
-            @Parameters(paramLabel = NAME, description = "Such as its number. It is the payments' reference, and operators can read it.")
+            @Parameters(
+                            paramLabel = NAME,
+                            description =
+                                    "Such as its number. It is the payments' reference, and operators can read it.")
                     String name,
             @Parameters(paramLabel = AMOUNT) String amount,
             @Option(names = "--due", paramLabel = "YYYY-MM-DD", description = "Default: today.") @Nullable

@@ -137,11 +137,14 @@ final class MemberCommands {
         @Option(
                 names = "--reference",
                 paramLabel = "TEXT",
-                description = {"What the payment is for, in at most 64 bytes. It is sealed for you and the payee.",
-                    "Operators can read it, for ever, if it names a rent or an invoice, and with --from."})
+                description = {
+                    "What the payment is for, in at most 64 bytes. It is sealed for you and the payee.",
+                    "Operators can read it, for ever, if it names a rent or an invoice, and with --from."
+                })
         private String reference = "";
 
-        // Lets a payee's program match the reference without a key. It is off because operators then read it for ever. Turn it
+        // Lets a payee's program match the reference without a key. It is off because operators then read it for ever.
+        // Turn it
         // on if the payee asks for that. Journal 862.
         @Option(names = "--public", description = "Do not seal the reference.")
         private boolean isPublic;

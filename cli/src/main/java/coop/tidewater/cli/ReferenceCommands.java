@@ -1,15 +1,15 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.client.AccountName;
-import coop.tidewater.protocol.action.Action;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.SealedReferences;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.SealedReference;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.api.Response;
 import java.io.IOException;
 import java.util.Optional;
-import coop.tidewater.protocol.api.Response;
-import coop.tidewater.protocol.action.SealedReference;
-import coop.tidewater.client.SealedReferences;
-import coop.tidewater.protocol.action.SealedTransfer;
-import coop.tidewater.cli.user.Session;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 final class ReferenceCommands {
     @Command(name = "erase", description = "As its payer or payee, erase it for both. The payment stays.")
     void erase(
-            @Mixin Acting acting, @Parameters(paramLabel = "POSITION", description = "The payment's, from a statement.") long position)
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "POSITION", description = "The payment's, from a statement.") long position)
             throws IOException {
         acting.perform(session -> {
             Response.Entry entry = session.client().entryAt(position).join();
@@ -33,8 +34,11 @@ final class ReferenceCommands {
 
     @Command(
             name = "share",
-            description = "Let an account's present keys read the references of its payments with you, as after its recovery. Name your own for all.")
-    void share(@Mixin Acting acting, @Parameters(paramLabel = "ACCOUNT", description = MemberCommands.ACCOUNT_HELP) String account)
+            description =
+                    "Let an account's present keys read the references of its payments with you, as after its recovery. Name your own for all.")
+    void share(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT", description = MemberCommands.ACCOUNT_HELP) String account)
             throws IOException {
         long party = acting.wallet().account(account);
         try (Session session = acting.open()) {

@@ -13,7 +13,7 @@ final class RunOptions {
             paramLabel = "NAME",
             description = "What this run of a file is called, such as \"wages, May\" (default: the file's name)."
                     + " The same name resumes it, and a new name does every row again."
- + " Operators can read the name, and the rows' references.")
+                    + " Operators can read the name, and the rows' references.")
     private @Nullable String name;
 
     @Option(names = "--as-well", description = "Begin the run though another is unfinished.")

@@ -1,25 +1,25 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.action.Opening;
-import java.util.Optional;
-import coop.tidewater.client.ReceiptFile;
-import coop.tidewater.client.SealedReferences;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.ReceiptFile;
+import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.outbox.Intention;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.client.outbox.OutboxFolder;
 import coop.tidewater.client.outbox.Sent;
 import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,8 +75,14 @@ final class Sending {
     void keep(Session session, Transaction transaction, Receipt receipt, @Nullable Path namedFile) throws IOException {
         Home home = online.home();
         session.keepPosition();
-        Optional<Opening> own = transaction instanceof Action action ? session.outbox().folder().openingOf(action.operation()) : Optional.empty();
-        ReceiptFile whole = session.client().fileOf(transaction, receipt, own.or(() -> SealedReferences.open(session.client(), transaction, receipt)));
+        Optional<Opening> own = transaction instanceof Action action
+                ? session.outbox().folder().openingOf(action.operation())
+                : Optional.empty();
+        ReceiptFile whole = session.client()
+                .fileOf(
+                        transaction,
+                        receipt,
+                        own.or(() -> SealedReferences.open(session.client(), transaction, receipt)));
         home.say(Words.of(whole));
         Path file = Objects.requireNonNullElse(
                 namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));

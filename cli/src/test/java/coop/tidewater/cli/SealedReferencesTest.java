@@ -1,18 +1,20 @@
 package coop.tidewater.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.outbox.WholeFile;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** On a private network. Each device has a folder with only its own key. */
 @Timeout(300)
 class SealedReferencesTest {
@@ -34,15 +36,20 @@ class SealedReferencesTest {
             showsItToAnAuditor();
             followsChangedPhonesAndARecovery();
 
-            assertThat(terminal.fails("operator0", "reference erase 1 --as operator0")).contains("NOT done");
+            assertThat(terminal.fails("operator0", "reference erase 1 --as operator0"))
+                    .contains("NOT done");
             on("found", "reference erase 1 --as found");
-            assertThat(on("alice", "statement 0-98") + on("found", "statement 1-95")).doesNotContain("Oncologist");
+            assertThat(on("alice", "statement 0-98") + on("found", "statement 1-95"))
+                    .doesNotContain("Oncologist");
             assertThat(on("carol", "verify @1.receipt")).contains("Oncologist");
             leavesNamesPlainAndSaysSo();
         }
         try (Stream<Path> files = Files.walk(folder.resolve("net"))) {
-            assertThat(files.filter(Files::isRegularFile).map(SealedReferencesTest::contentsOf)
-                    .flatMap(contents -> Stream.of("Order9", "Oncologist", "Plumber").filter(contents::contains))).containsOnly("Order9");
+            assertThat(files.filter(Files::isRegularFile)
+                            .map(SealedReferencesTest::contentsOf)
+                            .flatMap(contents ->
+                                    Stream.of("Order9", "Oncologist", "Plumber").filter(contents::contains)))
+                    .containsOnly("Order9");
         }
     }
 
@@ -70,7 +77,10 @@ class SealedReferencesTest {
         on("phone", "access guardians 0-98 2-92 --delay 1 --as phone");
         network.succeeds("key new found");
         for (String guardian : List.of("alice", "carol")) {
-            on(guardian, "access recover " + network.succeeds("key code found --for 1-95").strip() + " --for 1-95 --as " + guardian);
+            on(
+                    guardian,
+                    "access recover "
+                            + network.succeeds("key code found --for 1-95").strip() + " --for 1-95 --as " + guardian);
         }
         network.wallet().link(network.wallet().key("found"), 1);
         while (terminal.run(folderOf("found"), "balance 1-95" + atOneNode()).exitCode() != 0) {
@@ -112,7 +122,9 @@ class SealedReferencesTest {
         if (!wallet.hasKey(device)) {
             wallet.save(network.wallet().network());
             String file = "keys/" + device + ".key";
-            WholeFile.write(wallet.path().resolve(file), Files.readString(network.wallet().path().resolve(file)));
+            WholeFile.write(
+                    wallet.path().resolve(file),
+                    Files.readString(network.wallet().path().resolve(file)));
         }
         return device;
     }

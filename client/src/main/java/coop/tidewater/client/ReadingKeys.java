@@ -75,7 +75,10 @@ public final class ReadingKeys {
 
     synchronized List<SigningKey> of(long account) {
         load();
-        return Stream.ofNullable(byAccount.get(account)).flatMap(Deque::stream).map(Key::secret).toList();
+        return Stream.ofNullable(byAccount.get(account))
+                .flatMap(Deque::stream)
+                .map(Key::secret)
+                .toList();
     }
 
     private void load() {

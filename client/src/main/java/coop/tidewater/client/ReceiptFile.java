@@ -1,11 +1,10 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Opening;
-import java.util.Optional;
-import coop.tidewater.protocol.action.SealedTransfer;
 import static coop.tidewater.protocol.proof.UnprovedException.check;
 
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
@@ -14,6 +13,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Optional;
 
 /**
  * A receipt with its action or payment, and the chain of rosters: anyone who knows the network's id can check it, offline, for ever.
@@ -40,9 +40,10 @@ public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt 
                 receipt.block().header().epoch() == epochs.id().number() && epochs.certifies(receipt.block()),
                 "the block is not certified by more than two thirds of its roster");
         check(
-                opening.stream().allMatch(shown -> transaction instanceof Action action
-                        && action.operation() instanceof SealedTransfer sealed
-                        && sealed.commitment().equals(shown.commitment())),
+                opening.stream()
+                        .allMatch(shown -> transaction instanceof Action action
+                                && action.operation() instanceof SealedTransfer sealed
+                                && sealed.commitment().equals(shown.commitment())),
                 "the reference is not the one that was sealed");
         return epochs.newest().roster();
     }
@@ -51,7 +52,10 @@ public record ReceiptFile(RosterChain lineage, Transaction transaction, Receipt 
         return Decoder.whole(
                 bytes,
                 in -> new ReceiptFile(
-                        RosterChain.decode(MAGIC, in), Transaction.of(in.bytes(Item.MAX_BYTES)), Receipt.decode(in), in.remaining() > 0 ? Optional.of(Opening.decode(in)) : Optional.empty()));
+                        RosterChain.decode(MAGIC, in),
+                        Transaction.of(in.bytes(Item.MAX_BYTES)),
+                        Receipt.decode(in),
+                        in.remaining() > 0 ? Optional.of(Opening.decode(in)) : Optional.empty()));
     }
 
     public byte[] bytes() {

@@ -1,19 +1,19 @@
 package coop.tidewater.client;
 
-import java.util.Arrays;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.util.function.Function;
-import java.security.GeneralSecurityException;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.List;
 import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Optional;
-import coop.tidewater.protocol.crypto.PublicKey;
-import javax.crypto.spec.SecretKeySpec;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
 /** Some bytes under a secret of their own, and that secret sealed for each of some devices. */
 record ReferenceEnvelope(List<Wrap> wraps, byte[] ciphertext) {
@@ -38,7 +38,9 @@ record ReferenceEnvelope(List<Wrap> wraps, byte[] ciphertext) {
         SECRETS.nextBytes(secret);
         List<Wrap> wraps = devices.stream()
                 .distinct()
-                .flatMap(device -> Hpke.seal(Hpke.recipientOf(device), context, secret).map(sealed -> new Wrap(hintOf(device), sealed)).stream())
+                .flatMap(device -> Hpke.seal(Hpke.recipientOf(device), context, secret)
+                        .map(wrapped -> new Wrap(hintOf(device), wrapped))
+                        .stream())
                 .toList();
         return new Encoder()
                 .list(wraps, (wrap, out) -> out.raw(wrap.hint).raw(wrap.sealedSecret))
@@ -48,9 +50,13 @@ record ReferenceEnvelope(List<Wrap> wraps, byte[] ciphertext) {
 
     /** Empty if its sender has made it badly. */
     static Optional<ReferenceEnvelope> of(byte[] bytes) {
-        return parse(bytes, in -> new ReferenceEnvelope(
-                in.list(MAX_WRAPS, from -> new Wrap(from.raw(HINT_BYTES), from.raw(Hpke.OVERHEAD_BYTES + SECRET_BYTES))),
-                in.raw(in.remaining())));
+        return parse(
+                bytes,
+                in -> new ReferenceEnvelope(
+                        in.list(
+                                MAX_WRAPS,
+                                from -> new Wrap(from.raw(HINT_BYTES), from.raw(Hpke.OVERHEAD_BYTES + SECRET_BYTES))),
+                        in.raw(in.remaining())));
     }
 
     /** It ignores any bytes that are left. */

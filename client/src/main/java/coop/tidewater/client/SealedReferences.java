@@ -1,35 +1,36 @@
 package coop.tidewater.client;
 
 import coop.tidewater.protocol.action.Action;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
-import coop.tidewater.protocol.block.BlockBody;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import coop.tidewater.protocol.wire.Encoder;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import coop.tidewater.protocol.state.Post;
-import coop.tidewater.protocol.crypto.PublicKey;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
-import coop.tidewater.protocol.tree.Sorts;
-import coop.tidewater.protocol.statement.StatementLine;
-import java.util.stream.Stream;
 import coop.tidewater.protocol.action.Transaction;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.tree.Sorts;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
 /**
  * Seals, opens and passes on one account's references, with the keys that the client {@linkplain LedgerClient#readAs reads as} for it. An
  * outbox and a {@link Statement} do the first two by themselves. It blocks, and is thread-safe.
@@ -65,21 +66,27 @@ public final class SealedReferences {
         List<CompletableFuture<List<PublicKey>>> parties = List.of(devicesOf(account), devicesOf(recipient));
         var plain = new Encoder();
         opening.encode(plain);
-        List<PublicKey> readers = parties.stream().flatMap(party -> party.join().stream()).toList();
-        return new SealedTransfer(amount, opening.commitment(), envelopeFor(recipient, readers, Arrays.copyOf(plain.toBytes(), PADDED_BYTES)));
+        List<PublicKey> readers =
+                parties.stream().flatMap(party -> party.join().stream()).toList();
+        return new SealedTransfer(
+                amount,
+                opening.commitment(),
+                envelopeFor(recipient, readers, Arrays.copyOf(plain.toBytes(), PADDED_BYTES)));
     }
 
     /** With the key that a pending recovery would give it to. */
     private CompletableFuture<List<PublicKey>> devicesOf(long party) {
         return Cards.of(client, party)
                 .thenApply(reading -> reading.value().stream()
-                        .flatMap(card -> Stream.of(card.accessAt(reading.block().timeMillis()), card.accessAt(Long.MAX_VALUE)))
+                        .flatMap(card ->
+                                Stream.of(card.accessAt(reading.block().timeMillis()), card.accessAt(Long.MAX_VALUE)))
                         .flatMap(access -> access.keys().stream())
                         .toList());
     }
 
     private Operation.Publish envelopeFor(long addressee, List<PublicKey> readers, byte[] plain) {
-        return Operation.Publish.of(Post.mailboxOf(addressee), ReferenceEnvelope.seal(contextOf(account, addressee), readers, plain));
+        return Operation.Publish.of(
+                Post.mailboxOf(addressee), ReferenceEnvelope.seal(contextOf(account, addressee), readers, plain));
     }
 
     private Hash contextOf(long author, long addressee) {
@@ -103,7 +110,8 @@ public final class SealedReferences {
         client.haveSeen(receipt.block());
         var leaf = new BlockBody.Leaf(action, receipt.outcome());
         return Stream.of(action.signer(), sealed.recipient())
-                .flatMap(party -> new SealedReferences(client, party).open(StatementLine.of(party, leaf, receipt.position(), 0)).stream())
+                .flatMap(party -> new SealedReferences(client, party)
+                        .open(StatementLine.of(party, leaf, receipt.position(), 0)).stream())
                 .findFirst();
     }
 
@@ -114,13 +122,15 @@ public final class SealedReferences {
         }
         long other = line.counterparty();
         Hash context = line.change() > 0 ? contextOf(other, account) : contextOf(account, other);
-        return read(sealed.post()).flatMap(post -> ReferenceEnvelope.of(post.text())).flatMap(envelope -> ownSecretOf(envelope, context)
-                .or(() -> sharedBy(account, sealed.post()))
-                .or(() -> sharedBy(other, sealed.post()))
-                .flatMap(secret -> envelope.open(context, secret)
-                        .flatMap(plain -> ReferenceEnvelope.parse(plain, Opening::decode))
-                        .filter(sealed::isOpenedBy)
-                        .map(opening -> new Unsealed(sealed.post(), secret, opening))));
+        return read(sealed.post())
+                .flatMap(post -> ReferenceEnvelope.of(post.text()))
+                .flatMap(envelope -> ownSecretOf(envelope, context)
+                        .or(() -> sharedBy(account, sealed.post()))
+                        .or(() -> sharedBy(other, sealed.post()))
+                        .flatMap(secret -> envelope.open(context, secret)
+                                .flatMap(plain -> ReferenceEnvelope.parse(plain, Opening::decode))
+                                .filter(sealed::isOpenedBy)
+                                .map(opening -> new Unsealed(sealed.post(), secret, opening))));
     }
 
     private Optional<byte[]> ownSecretOf(ReferenceEnvelope envelope, Hash context) {
@@ -140,19 +150,27 @@ public final class SealedReferences {
     }
 
     private Optional<byte[]> sharedBy(long sender, long post) {
-        return Optional.ofNullable(shared.computeIfAbsent(sender, this::readShares).get(post));
+        return Optional.ofNullable(
+                shared.computeIfAbsent(sender, this::readShares).get(post));
     }
 
     private Map<Long, byte[]> readShares(long sender) {
         var secrets = new HashMap<Long, byte[]>();
         Hash context = contextOf(sender, account);
-        long next = client.readNewest(new Query.OfEntry<>(Sorts.SHARED_REFERENCES, account, sender)).join().value().orElse(Post.NONE);
+        long next = client.readNewest(new Query.OfEntry<>(Sorts.SHARED_REFERENCES, account, sender))
+                .join()
+                .value()
+                .orElse(Post.NONE);
         for (int count = 0; next != Post.NONE && count < MAX_SHARES_READ; count++) {
             Optional<WholePost> share = read(next);
             share.flatMap(post -> ReferenceEnvelope.of(post.text()))
-                    .flatMap(envelope -> ownSecretOf(envelope, context).flatMap(secret -> envelope.open(context, secret)))
+                    .flatMap(envelope ->
+                            ownSecretOf(envelope, context).flatMap(secret -> envelope.open(context, secret)))
                     .flatMap(plain -> ReferenceEnvelope.parse(
-                            plain, in -> in.list(SECRETS_PER_SHARE, from -> Map.entry(from.varint(), from.raw(ReferenceEnvelope.SECRET_BYTES)))))
+                            plain,
+                            in -> in.list(
+                                    SECRETS_PER_SHARE,
+                                    from -> Map.entry(from.varint(), from.raw(ReferenceEnvelope.SECRET_BYTES)))))
                     .ifPresent(all -> all.forEach(each -> secrets.put(each.getKey(), each.getValue())));
             next = share.map(post -> post.post().previous()).orElse(Post.NONE);
         }
@@ -175,7 +193,8 @@ public final class SealedReferences {
         var failure = new AtomicReference<CompletionException>();
         try {
             Statement.unopened(client, account)
-                    .filter(line -> SealedReference.in(line.reference()).isPresent() && (party == account || party == line.counterparty()))
+                    .filter(line -> SealedReference.in(line.reference()).isPresent()
+                            && (party == account || party == line.counterparty()))
                     .gather(Gatherers.mapConcurrent(READS_AT_ONCE, line -> {
                         try {
                             return unseal(line);
@@ -189,8 +208,11 @@ public final class SealedReferences {
             failure.set(e);
         }
         gathered.stream().gather(Gatherers.windowFixed(SECRETS_PER_SHARE)).forEach(part -> {
-            byte[] plain = new Encoder().list(part, (each, out) -> out.varint(each.post).raw(each.secret)).toBytes();
-            client.submit(sign.apply(new ShareReferences(envelopeFor(party, readers, plain)))).join();
+            byte[] plain = new Encoder()
+                    .list(part, (each, out) -> out.varint(each.post).raw(each.secret))
+                    .toBytes();
+            client.submit(sign.apply(new ShareReferences(envelopeFor(party, readers, plain))))
+                    .join();
         });
         CompletionException unread = failure.get();
         if (unread != null) {

@@ -1,12 +1,10 @@
 package coop.tidewater.client;
 
-import java.io.ByteArrayOutputStream;
-import java.util.HashMap;
-import coop.tidewater.protocol.action.Opening;
-import coop.tidewater.protocol.action.SealedReference;
 import static coop.tidewater.protocol.proof.UnprovedException.check;
 
 import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -21,11 +19,13 @@ import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +86,8 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
         read(heading, account, lineage, in, Statement.Opener.NONE)
                 .unopenedEntries()
                 .map(Statement.Entry::line)
-                .forEach(line -> SealedReference.in(line.reference()).ifPresent(found -> sealed.put(line.position(), found)));
+                .forEach(line ->
+                        SealedReference.in(line.reference()).ifPresent(found -> sealed.put(line.position(), found)));
         var openings = new HashMap<Long, Opening>();
         while (in.remaining() > 0) {
             long position = in.varint();
@@ -95,7 +96,9 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
             check(ofLine != null && ofLine.isOpenedBy(opening), "a reference is not the one that was sealed");
             openings.put(position, opening);
         }
-        return new StatementProof(read(heading, account, lineage, again, line -> Optional.ofNullable(openings.get(line.position()))), asOf);
+        return new StatementProof(
+                read(heading, account, lineage, again, line -> Optional.ofNullable(openings.get(line.position()))),
+                asOf);
     }
 
     private static Statement.Heading decodeHeading(Decoder in, Unit unit) {
@@ -110,7 +113,8 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
         }
     }
 
-    private static Statement read(Statement.Heading heading, Account end, Lineage lineage, Decoder in, Statement.Opener opener) {
+    private static Statement read(
+            Statement.Heading heading, Account end, Lineage lineage, Decoder in, Statement.Opener opener) {
         Statement.Pages pages = (request, _) -> {
             if (!in.flag()) {
                 return CompletableFuture.completedFuture(
@@ -124,7 +128,13 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
         return new Statement(heading, end, Long.MAX_VALUE, pages, opener, new Statement.Recorder() {});
     }
 
-    private record Saver(Verifier verifier, long account, long fromMillis, Answer present, OutputStream file, ByteArrayOutputStream openings)
+    private record Saver(
+            Verifier verifier,
+            long account,
+            long fromMillis,
+            Answer present,
+            OutputStream file,
+            ByteArrayOutputStream openings)
             implements Statement.Recorder {
         @Override
         public void begin(Statement.Period covered, Optional<Answer> older) {

@@ -1,8 +1,5 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.action.Opening;
-import coop.tidewater.protocol.action.SealedTransfer;
-import coop.tidewater.protocol.action.ShareReferences;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,11 +13,14 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Seal;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.SetCreditLimit;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.api.Response;
@@ -254,7 +254,10 @@ class SharedVectorsTest {
             case "post with a seal" ->
                 ((Operation.Publish) operationCalled("post")).under(new Seal(Seal.Purpose.KEY_GROUP, 300));
             case "sealedTransfer" ->
-                new SealedTransfer(25, new Opening(new byte[16], "Clinic").commitment(), ((ShareReferences) operationCalled("shareReferences")).post());
+                new SealedTransfer(
+                        25,
+                        new Opening(new byte[16], "Clinic").commitment(),
+                        ((ShareReferences) operationCalled("shareReferences")).post());
             case "shareReferences" -> new ShareReferences(Operation.Publish.unsalted(Post.mailboxOf(9), new byte[40]));
             case "invite" -> new Operation.Invite(2, 9);
             case "join" -> new Operation.Join(2);

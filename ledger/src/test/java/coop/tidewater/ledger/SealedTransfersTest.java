@@ -1,24 +1,26 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.action.Action;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coop.tidewater.protocol.access.Board;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.List;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.event.Payload;
-import coop.tidewater.protocol.state.Post;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
-import coop.tidewater.protocol.tree.Sorts;
-import org.junit.jupiter.api.Test;
 import coop.tidewater.protocol.action.Verdict;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class SealedTransfersTest {
     private static final long PAYER = 4;
     private static final long PAYEE = 9;
@@ -34,7 +36,9 @@ class SealedTransfersTest {
         long post = Town.OLD_POSTS;
         for (long party : List.of(PAYER, PAYEE)) {
             assertThat(town.perform(ledger, PAYER, sealed(PAYEE, 5))).isEqualTo(Outcome.creating(post));
-            assertThat(town.perform(ledger, Town.STEWARD, Town.erasure(ledger, post)).verdict()).isEqualTo(Verdict.NOT_THE_AUTHOR);
+            assertThat(town.perform(ledger, Town.STEWARD, Town.erasure(ledger, post))
+                            .verdict())
+                    .isEqualTo(Verdict.NOT_THE_AUTHOR);
             assertThat(town.perform(ledger, party, Town.erasure(ledger, post))).isEqualTo(Outcome.DONE);
             assertThat(read(new Query.OfPost(post++)).isErased()).isTrue();
         }
@@ -43,7 +47,10 @@ class SealedTransfersTest {
 
     @Test
     void aTreasurysKeyCannotPaySo() {
-        town.perform(ledger, PAYER, new Operation.Vote(PAYER, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(5, 6, 7), 2))));
+        town.perform(
+                ledger,
+                PAYER,
+                new Operation.Vote(PAYER, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(5, 6, 7), 2))));
         assertThat(town.perform(ledger, PAYER, sealed(PAYEE, 5)).verdict()).isEqualTo(Verdict.NO_MANDATE);
     }
 
@@ -57,7 +64,9 @@ class SealedTransfersTest {
         long newest = read(new Query.OfEntry<>(Sorts.SHARED_REFERENCES, PAYEE, PAYER));
         assertThat(read(new Query.OfPostRecord(newest)).previous()).isEqualTo(newest - 2);
         assertThat(List.of(memoryOf(PAYER), memoryOf(PAYEE))).containsExactly(before + 32, ofPayee);
-        assertThat(town.perform(ledger, PAYER, new ShareReferences(envelopeFor(1L << 62))).verdict()).isEqualTo(Verdict.NO_SUCH_ACCOUNT);
+        assertThat(town.perform(ledger, PAYER, new ShareReferences(envelopeFor(1L << 62)))
+                        .verdict())
+                .isEqualTo(Verdict.NO_SUCH_ACCOUNT);
     }
 
     @Test
@@ -66,10 +75,12 @@ class SealedTransfersTest {
             Action whole = town.action(PAYER, operation);
             Action bare = Action.of(whole.bareBytes());
             assertThat(new String(bare.bytes(), UTF_8)).doesNotContain("ciphertext");
-            assertThat(Payload.of(List.of(whole.toItem())).excerpt(0).item().bytes()).isEqualTo(bare.bytes());
+            assertThat(Payload.of(List.of(whole.toItem())).excerpt(0).item().bytes())
+                    .isEqualTo(bare.bytes());
             assertThat(bare.wholeLength()).isEqualTo(whole.bytes().length);
             Hash network = ledger.genesis().hash();
-            assertThat(List.of(whole.verifies(network), bare.isSigned(network), bare.verifies(network))).containsExactly(true, true, false);
+            assertThat(List.of(whole.verifies(network), bare.isSigned(network), bare.verifies(network)))
+                    .containsExactly(true, true, false);
         }
     }
 

@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The tables of accounts, lines and roles. */
@@ -42,6 +44,9 @@ final class AccountRows {
     /** What its row says, for an account that is in scope. A mark is a hash by which a change is noticed; 0 stands for nothing. */
     private record Followed(long sincePosition, boolean hasBalance, long accessMark, long claimsMark) {}
 
+    private record Start(long position, Statement.Point point) {}
+
+    private final Object walkingBack = new Object();
     private final LedgerClient client;
     private final MirrorScope scope;
     private final Database database;
@@ -53,7 +58,8 @@ final class AccountRows {
     /** To the balances, by lines that are queued. */
     private final Map<Long, Long> changes = new TreeMap<>();
 
-    private long position;
+    /** Up to which the entries are taken. */
+    private volatile long position;
 
     AccountRows(
             LedgerClient client,
@@ -86,8 +92,10 @@ final class AccountRows {
                 update accounts set claims_mark = 0, balance = balance -
                   (select coalesce(sum(change), 0) from lines where account = accounts.account and position > ?)""", kept);
         database.run("delete from lines where position > ?", kept);
+        // The chain that a statement was being read from may be given up.
         database.run(
-                "delete from pending where kind <> 'lines' or not exists (select 1 from accounts where account = subject)");
+                "update accounts set balance = null where account in (select subject from pending where kind = 'lines')");
+        database.run("delete from pending");
         database.run(
                 "insert into pending select 'account', account, '' from accounts where left_position is null or balance is null");
     }
@@ -225,7 +233,8 @@ final class AccountRows {
     }
 
     Refresh.Read readAccount(long account) {
-        Optional<Long> unknownSince = follows(account)
+        boolean isFollowed = follows(account);
+        Optional<Long> unknownSince = isFollowed
                 ? Optional.ofNullable(followed.get(account))
                         .filter(known -> !known.hasBalance)
                         .map(Followed::sincePosition)
@@ -242,8 +251,8 @@ final class AccountRows {
             Account found = reading.value()
                     .orElseThrow(() -> new LedgerException(
                             Problem.Code.NOT_FOUND, "there is no account " + AccountName.of(account)));
-            Optional<Statement.Point> start =
-                    unknownSince.map(since -> Statement.pointAt(client, account, found, since));
+            Optional<Start> start =
+                    unknownSince.map(since -> startOf(account, found, isFollowed ? reading.position() : since));
             return () -> {
                 start.ifPresent(point -> writeStart(account, unknownSince.orElseThrow(), point));
                 if (reading.position() <= position && isElsewhere(OptionalInt.of(found.coop()))) {
@@ -254,17 +263,40 @@ final class AccountRows {
         };
     }
 
-    private void writeStart(long account, long since, Statement.Point start) {
+    /** Only an account with a line that the cursor does not soon reach needs a node for this. Those take turns, or the feed would wait behind them all. */
+    private Start startOf(long account, Account found, long latest) {
+        Supplier<Start> atTheCursor = () -> {
+            long at = Math.min(position, latest);
+            return new Start(at, Statement.pointAt(client, account, found, at));
+        };
+        long last = found.lines().position();
+        for (long steps = CursorRow.USUAL_LAG.dividedBy(Mirror.STEP); last > position && steps > 0; steps--) {
+            LockSupport.parkNanos(Mirror.STEP.toNanos());
+            refreshes.giveWayToTheFeed();
+        }
+        if (last <= Math.min(position, latest)) {
+            return atTheCursor.get();
+        }
+        synchronized (walkingBack) {
+            return atTheCursor.get();
+        }
+    }
+
+    private void writeStart(long account, long since, Start start) {
+        if (start.position > since && !follows(account)) {
+            refreshes.ask(new Refresh(Refresh.Of.ACCOUNT, account)); // It may have left before that position.
+            return;
+        }
         database.queue("""
                 update accounts set balance = ? +
-                  (select coalesce(sum(change), 0) from lines where account = accounts.account and position > since_position)
-                where account = ? and since_position = ?""", start.balance(), account, since);
+                  (select coalesce(sum(change), 0) from lines where account = accounts.account and position > ?)
+                where account = ? and since_position = ?""", start.point.balance(), start.position, account, since);
         followed.computeIfPresent(
                 account,
                 (_, known) -> known.sincePosition == since
                         ? new Followed(since, true, known.accessMark, known.claimsMark)
                         : known);
-        askForLines(account, start.chain());
+        askForLines(account, start.point.chain());
     }
 
     private Followed write(long account, Followed before, Account found, BlockHeader block) {
@@ -323,6 +355,7 @@ final class AccountRows {
 
     Refresh.Read readLines(long account, String chain) {
         return () -> {
+            refreshes.giveWayToTheFeed();
             LinePage page = Statement.pageEndingWith(
                     client, account, Decoder.whole(HexFormat.of().parseHex(chain), LineChain::decode));
             return () -> {

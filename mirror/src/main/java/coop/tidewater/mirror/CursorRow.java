@@ -7,6 +7,7 @@ import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.EpochId;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -14,6 +15,8 @@ import java.util.Optional;
 
 /** The one row of the table {@code mirror}. Every transaction that writes changes it too, and so fails if another process has taken over. */
 final class CursorRow {
+    static final Duration USUAL_LAG = Duration.ofSeconds(1);
+
     /** While nothing happens. */
     private static final long TIME_STEP_MILLIS = 5_000;
 
@@ -79,6 +82,10 @@ final class CursorRow {
 
     long position() {
         return cursor.position();
+    }
+
+    boolean isBehind() {
+        return client.position() > position() && client.clock().newestBlockMillis() - timeMillis > USUAL_LAG.toMillis();
     }
 
     void moveTo(LedgerFeed.Part part) {

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /** Keeps a part of the ledger in SQL. It can be killed at any moment: rows, notices and the cursor are committed together. */
 public final class Mirror {
     /** Entries that come sooner share a transaction. */
-    private static final Duration STEP = Duration.ofMillis(100);
+    static final Duration STEP = Duration.ofMillis(100);
 
     private static final Duration RECONNECT_DELAY = Duration.ofSeconds(2);
 

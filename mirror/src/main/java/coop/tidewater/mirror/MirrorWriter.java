@@ -68,6 +68,7 @@ final class MirrorWriter implements AutoCloseable {
             sweepIfDue();
         }
         accounts.writeBalances(cursor.position());
+        refreshes.setFeedBehind(!hasPassed(goal) && cursor.isBehind());
         database.flush();
         refreshes.write();
         commit();

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -27,13 +28,25 @@ final class RefreshQueue implements AutoCloseable {
     private static final int MAX_BEGUN = 2_048;
 
     private static final int MAX_READING = 64;
+
+    /** A node serves a client's lines, lists and blocks one at a time, so the feed waits for all of these that are ahead. Journal 860. */
+    private static final int MAX_DOWNLOADING = 2;
+
     private static final Duration MAX_WRITING = Duration.ofMillis(250);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
 
     private static final class OfKind {
         final Set<Refresh> waiting = new LinkedHashSet<>();
         final Set<Refresh> begun = new HashSet<>();
-        final Semaphore reading = new Semaphore(MAX_READING);
+        final Semaphore reading;
+
+        OfKind(Refresh.Of kind) {
+            this.reading = new Semaphore(
+                    switch (kind) {
+                        case ACCOUNT, SPACE, POSTS -> MAX_READING;
+                        case ROLL, CLAIMS, DEBTS, LINES -> MAX_DOWNLOADING;
+                    });
+        }
     }
 
     private final Database database;
@@ -46,6 +59,7 @@ final class RefreshQueue implements AutoCloseable {
 
     private final Queue<Runnable> results = new ConcurrentLinkedQueue<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile boolean isFeedBehind;
     private long retriedNanos = System.nanoTime();
 
     RefreshQueue(Database database, Consumer<RuntimeException> onFailure) {
@@ -61,7 +75,7 @@ final class RefreshQueue implements AutoCloseable {
     }
 
     private OfKind of(Refresh.Of kind) {
-        return kinds.computeIfAbsent(kind, _ -> new OfKind());
+        return kinds.computeIfAbsent(kind, OfKind::new);
     }
 
     /** One that has begun is made again, since it may have read too early. */
@@ -78,6 +92,17 @@ final class RefreshQueue implements AutoCloseable {
 
     boolean hasBegunAny(Refresh.Of kind) {
         return !of(kind).begun.isEmpty();
+    }
+
+    void setFeedBehind(boolean isBehind) {
+        isFeedBehind = isBehind;
+    }
+
+    /** For a read of old lines, which can wait, and would take the node's time from the feed. */
+    void giveWayToTheFeed() {
+        while (isFeedBehind && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(Mirror.STEP.toNanos());
+        }
     }
 
     boolean isEmpty() {

@@ -1,10 +1,8 @@
 package coop.tidewater.cli.user;
 
-import coop.tidewater.client.ReceiptFile;
-import coop.tidewater.protocol.action.SealedTransfer;
-import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
+import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
@@ -17,7 +15,9 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.SetCreditLimit;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
@@ -75,7 +75,9 @@ public final class Words {
 
     public static String of(ReceiptFile file) {
         return of(file.transaction(), file.receipt(), file.lineage().genesis().unit())
-                + file.opening().map(shown -> "\nIt is for \"" + harmless(shown.text()) + "\", as the receipt's file shows.").orElse("");
+                + file.opening()
+                        .map(shown -> "\nIt is for \"" + harmless(shown.text()) + "\", as the receipt's file shows.")
+                        .orElse("");
     }
 
     public static String ofRow(Outcome outcome) {

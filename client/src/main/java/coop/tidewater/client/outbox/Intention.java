@@ -127,7 +127,8 @@ public record Intention(
 
     /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */
     boolean isMetBy(Action action, OutboxFolder folder) {
-        return folder.asksFor(action, operation) && (hasTheKeyOf(action) || (action.signer() == account && isRemembered()));
+        return folder.asksFor(action, operation)
+                && (hasTheKeyOf(action) || (action.signer() == account && isRemembered()));
     }
 
     boolean hasTheKeyOf(Action action) {

@@ -1,15 +1,14 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.protocol.action.Opening;
-import coop.tidewater.client.PublicNames;
-import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Member;
+import coop.tidewater.client.PublicNames;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.RentByHand;
+import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.Version1Forms;
 import coop.tidewater.client.closed.ClosedSpace;
 import coop.tidewater.protocol.access.Mandate;
@@ -18,6 +17,7 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -201,7 +201,8 @@ public final class Outbox {
         boolean isEarlier = !folder.keep(action);
         Receipt receipt = receiptIn(new Dispatch(client, action).send(), action);
         if (folder.openingOf(action.operation()).isEmpty()) {
-            for (Opening signedElsewhere : SealedReferences.open(client, action, receipt).stream().toList()) {
+            for (Opening signedElsewhere :
+                    SealedReferences.open(client, action, receipt).stream().toList()) {
                 folder.keep(signedElsewhere);
             }
         }
@@ -271,7 +272,8 @@ public final class Outbox {
     }
 
     private Operation sealedUnlessAName(long payer, Operation.Transfer transfer) throws IOException {
-        if (transfer.reference().isEmpty() || PublicNames.has(client, payer, transfer.recipient(), transfer.reference())) {
+        if (transfer.reference().isEmpty()
+                || PublicNames.has(client, payer, transfer.recipient(), transfer.reference())) {
             return transfer;
         }
         Opening opening = Opening.of(transfer.reference());

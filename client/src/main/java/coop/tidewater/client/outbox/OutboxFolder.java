@@ -1,11 +1,10 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.protocol.action.Opening;
-import coop.tidewater.protocol.action.SealedTransfer;
-import java.io.UncheckedIOException;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Item;
@@ -14,6 +13,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -290,7 +290,9 @@ public record OutboxFolder(Path path, Hash network) {
     }
 
     private Operation meaningOf(Operation operation) {
-        return openingOf(operation).<Operation>map(opening -> ((SealedTransfer) operation).with(opening.text())).orElse(operation);
+        return openingOf(operation)
+                .<Operation>map(opening -> ((SealedTransfer) operation).with(opening.text()))
+                .orElse(operation);
     }
 
     private Path lastDoneFile(long account, Operation operation) {

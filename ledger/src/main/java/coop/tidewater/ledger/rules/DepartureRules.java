@@ -1,12 +1,12 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.action.SealedTransfer;
-import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.claim.ClaimChange;

@@ -1,14 +1,15 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
-import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.tree.Entries;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.Optional;
+
 /** Files the envelopes of sealed references. It looks into none. */
 record ReferenceRules(Records records, Trees trees, Meter meter, PaymentRules payments, long timeMillis) {
     Outcome pay(ActingAccount payer, SealedTransfer sealed) {
@@ -30,6 +31,9 @@ record ReferenceRules(Records records, Trees trees, Meter meter, PaymentRules pa
     }
 
     private long file(ActingAccount author, Operation.Publish envelope, long previous) {
-        return records.posts().add(new Post(envelope.space(), author.number(), timeMillis, previous, envelope.bodyHash()), envelope.body());
+        return records.posts()
+                .add(
+                        new Post(envelope.space(), author.number(), timeMillis, previous, envelope.bodyHash()),
+                        envelope.body());
     }
 }

@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.action.SealedTransfer;
-import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -12,7 +10,9 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.SetCreditLimit;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
@@ -100,7 +100,8 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.AdoptBylaws asked -> all(PollTouches.of(asked), ofPending(asked.treasury()));
             case SealedTransfer _ -> List.of();
             case ShareReferences share ->
-                find(share.account()).map(_ -> at(Sorts.SHARED_REFERENCES, share.account(), signer)).stream().toList();
+                find(share.account()).map(_ -> at(Sorts.SHARED_REFERENCES, share.account(), signer)).stream()
+                        .toList();
             case Operation.NameReader named -> List.of(at(Sorts.READERS, signer, named.reader()));
             case Operation.CreateSpace _, Operation.CreateClosedSpace _ -> List.of(moreRoles(signer));
             case Operation.Erase _ -> rolesOf(signer).hasMore() ? List.of(moreRoles(signer)) : List.of();

@@ -1,10 +1,10 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.protocol.action.Opening;
-import coop.tidewater.protocol.action.SealedTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
@@ -53,7 +53,8 @@ class SpaceFeedTest extends WithAnArchive {
     void butNotThatOfADroppedSealedReference() throws IOException {
         start(ScriptedNode.keepingLittle());
         listTheArchive();
-        perform(new SealedTransfer(1, Opening.of("Clinic").commitment(), Operation.Publish.of(Post.mailboxOf(1), textOf(1))));
+        perform(new SealedTransfer(
+                1, Opening.of("Clinic").commitment(), Operation.Publish.of(Post.mailboxOf(1), textOf(1))));
         postPages(2, Post.NONE);
         attestAndDrop(caughtUp());
         long erased = perform(client.erasureOf(1).join());

@@ -59,9 +59,10 @@ public final class Action implements Transaction {
         in.finish();
         require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
         this.bytes = bytes;
-        this.bareBytes = operation instanceof Operation.WithPost whole && !whole.post().isBare()
-                ? with(whole.bare(), operationStart)
-                : bytes;
+        this.bareBytes =
+                operation instanceof Operation.WithPost whole && !whole.post().isBare()
+                        ? with(whole.bare(), operationStart)
+                        : bytes;
         this.id = Hash.of(bareBytes);
     }
 
@@ -142,7 +143,10 @@ public final class Action implements Transaction {
     /** The length with which it travels, whichever form this is. */
     public int wholeLength() {
         return operation instanceof Operation.WithPost carrier
-                ? bareBytes.length - Hash.BYTES + Post.SALT_BYTES + carrier.post().textBytes()
+                ? bareBytes.length
+                        - Hash.BYTES
+                        + Post.SALT_BYTES
+                        + carrier.post().textBytes()
                 : bytes.length;
     }
 

@@ -1,10 +1,11 @@
 package coop.tidewater.protocol.action;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.HexFormat;
 import java.security.SecureRandom;
+import java.util.HexFormat;
+
 /** A sealed reference in the clear. With the payment's receipt or line, it proves to anybody what the reference was. */
 public record Opening(byte[] salt, String text) {
     public static final int SALT_BYTES = 16;

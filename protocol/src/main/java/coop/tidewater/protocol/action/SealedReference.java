@@ -1,8 +1,9 @@
 package coop.tidewater.protocol.action;
 
-import java.util.regex.Matcher;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /**
  * What a line has in the place of a sealed reference. Anybody can write the like as a plain one, which then does not open.
  *

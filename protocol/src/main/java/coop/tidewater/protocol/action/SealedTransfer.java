@@ -1,11 +1,13 @@
 package coop.tidewater.protocol.action;
 
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.HexFormat;
 import java.util.Optional;
-import coop.tidewater.protocol.state.Post;
-import static coop.tidewater.protocol.wire.MalformedException.require;
+
 /**
  * A transfer whose reference only the two parties' devices can read. To the rules it has none, so it pays no claim or rent.
  *
@@ -15,7 +17,8 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 public record SealedTransfer(long amount, String commitment, Operation.Publish post) implements Operation.WithPost {
     public static final int MAX_ENVELOPE_BYTES = 2_048;
 
-    static final Kind KIND = new Kind(130, SealedTransfer::decode, Kind.Funding.SEALED_PAYMENT, Kind.Retry.ADDS, Kind.Creates.POST);
+    static final Kind KIND =
+            new Kind(130, SealedTransfer::decode, Kind.Funding.SEALED_PAYMENT, Kind.Retry.ADDS, Kind.Creates.POST);
 
     public SealedTransfer {
         require(amount > 0, "a transfer moves at least one credit");
@@ -25,7 +28,9 @@ public record SealedTransfer(long amount, String commitment, Operation.Publish p
 
     private static SealedTransfer decode(Decoder in) {
         return new SealedTransfer(
-                in.varint(), HexFormat.of().formatHex(in.raw(Opening.COMMITMENT_BYTES)), Operation.Publish.decode(Optional.empty(), in));
+                in.varint(),
+                HexFormat.of().formatHex(in.raw(Opening.COMMITMENT_BYTES)),
+                Operation.Publish.decode(Optional.empty(), in));
     }
 
     public long recipient() {

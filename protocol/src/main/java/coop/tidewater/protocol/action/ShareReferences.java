@@ -1,9 +1,11 @@
 package coop.tidewater.protocol.action;
 
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
-import coop.tidewater.protocol.state.Post;
-import static coop.tidewater.protocol.wire.MalformedException.require;
+
 /**
  * Gives an account's newer devices the keys to some earlier sealed references. It holds no text, so an erasure need not look for it.
  *
@@ -11,7 +13,11 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
  */
 public record ShareReferences(Operation.Publish post) implements Operation.WithPost {
     static final Kind KIND = new Kind(
-            131, in -> new ShareReferences(Operation.Publish.decode(Optional.empty(), in)), Kind.Funding.POST, Kind.Retry.SETS, Kind.Creates.POST);
+            131,
+            in -> new ShareReferences(Operation.Publish.decode(Optional.empty(), in)),
+            Kind.Funding.POST,
+            Kind.Retry.SETS,
+            Kind.Creates.POST);
 
     public ShareReferences {
         require(post.space() >= Post.FIRST_MAILBOX, "an envelope goes to an account's mailbox");

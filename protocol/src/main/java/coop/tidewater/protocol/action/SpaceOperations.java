@@ -175,7 +175,8 @@ public sealed interface SpaceOperations permits Operation {
      * @param body the salt and the text; empty in the bare form
      * @param seal present exactly if the space is closed
      */
-    record Publish(long space, int textBytes, Hash bodyHash, byte[] body, Optional<Seal> seal) implements InSpace, Operation.WithPost {
+    record Publish(long space, int textBytes, Hash bodyHash, byte[] body, Optional<Seal> seal)
+            implements InSpace, Operation.WithPost {
         static final Kind KIND =
                 new Kind(9, in -> decode(Optional.empty(), in), Funding.POST, Retry.ADDS, Creates.POST);
         static final Kind SEALED =

@@ -34,8 +34,11 @@ public sealed interface Transaction permits Action, Payment, Ruling {
 
     /** The same once its outcome is known, which names the account that an opening balance is for, or the post of a sealed reference. */
     default Optional<Operation.Credit> credit(Outcome outcome) {
-        if (this instanceof Action action && action.operation() instanceof SealedTransfer sealed && outcome.succeeded()) {
-            return Optional.of(sealed.creditWithPost(action.signer(), outcome.created().orElseThrow()));
+        if (this instanceof Action action
+                && action.operation() instanceof SealedTransfer sealed
+                && outcome.succeeded()) {
+            return Optional.of(
+                    sealed.creditWithPost(action.signer(), outcome.created().orElseThrow()));
         }
         return this instanceof Action action
                         && action.operation() instanceof OfferWithBalance offer

@@ -65,7 +65,8 @@ public final class Sorts {
             byNumber(48, Owner.Kind.ACCOUNT, PublicKey::decode, PublicKey::encode);
 
     /** By sender, the post of their newest share of the keys to sealed references. */
-    public static final Sort<Long, Long> SHARED_REFERENCES = new Sort<>(80, Owner.Kind.ACCOUNT, Format.NUMBER, Format.NUMBER);
+    public static final Sort<Long, Long> SHARED_REFERENCES =
+            new Sort<>(80, Owner.Kind.ACCOUNT, Format.NUMBER, Format.NUMBER);
 
     /** Those that a steward has set, by account. They are not in the co-op's tree, which every member may read. */
     public static final Sort<Long, CreditLine> CREDIT_LINES =

@@ -36,7 +36,9 @@ public final class Concerned {
             return Audience.Everyone.MEMBERS;
         }
         Post post = Decoder.whole(leaves.getFirst().record(), Post::decode);
-        Audience addressed = post.space() < Post.FIRST_MAILBOX ? new Audience.InSpace(post.space()) : new Audience.Readers(post.space() - Post.FIRST_MAILBOX);
+        Audience addressed = post.space() < Post.FIRST_MAILBOX
+                ? new Audience.InSpace(post.space())
+                : new Audience.Readers(post.space() - Post.FIRST_MAILBOX);
         return new Audience.AnyOf(List.of(addressed, new Audience.Readers(post.author())));
     }
 

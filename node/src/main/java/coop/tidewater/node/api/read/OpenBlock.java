@@ -1,6 +1,5 @@
 package coop.tidewater.node.api.read;
 
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
@@ -18,6 +17,7 @@ import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.ArrayList;
 import java.util.Arrays;
