@@ -622,5 +622,6 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [781](781-collectors-of-shares.md) Collectors of shares
 - [782](782-hedging-in-turn.md) Hedging in turn
 - [783](783-arrears-for-a-stopped-network.md) Arrears for the months in which version 1 stood still
+- [860](860-the-mirror.md) The mirror
 - [861](861-whom-the-mirror-calls.md) Whom the mirror calls
 - [862](862-sealed-references-and-plain-names.md) Sealed references, and plain names

@@ -1164,7 +1164,7 @@ class RescuePlansTest {
     }
 
     private static String newPayment() {
-        return "pay bob 1 --as alice --reference " + PAYMENTS.incrementAndGet();
+        return "pay bob 1 --as alice --public --reference " + PAYMENTS.incrementAndGet();
     }
 
     /** Returns what the last command said. */
