@@ -49,7 +49,7 @@ Monthly payments are held, not ended: one may be the old chair's stipend, and th
 
 ## Left
 
-A quorum of the old officers can empty the treasury before it is seated, as it always could. Locking a treasury during an election would let any voter stop the wages. Ballots are open: the sketch for secret ones lets a returning officer forge the abstainers'.
+A quorum of the old officers can empty the treasury before it is seated, as it always could. Locking a treasury during an election would let any voter stop the wages. Calling an election takes memory, which a steward can use up, like any other of the co-op's. Ballots are open: the sketch for secret ones lets a returning officer forge the abstainers'.
 
 ## Splitting `Operation`
 

@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import java.util.ArrayDeque;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.action.Action;
@@ -64,10 +65,12 @@ public record SpacePolls(LedgerClient client, long space) {
                         new Operation.DrawRoll(space, OptionalLong.empty(), parts.getFirst(), parts.size() == 1), sign))
                 .created();
         if (parts.size() > 1) {
-            parts.subList(1, parts.size() - 1).stream()
-                    .map(part -> send(new Operation.DrawRoll(space, roll, part, false), sign))
-                    .gather(Gatherers.windowFixed(PARTS_AT_ONCE))
-                    .forEach(sent -> sent.forEach(SpacePolls::done));
+            var sent = new ArrayDeque<CompletableFuture<Receipt>>();
+for (List<Long> part : parts.subList(1, parts.size() - 1)) {
+ if (sent.size() == PARTS_AT_ONCE) { done(sent.remove()); }
+ sent.add(send(new Operation.DrawRoll(space, roll, part, false), sign));
+}
+sent.forEach(SpacePolls::done);
             done(send(new Operation.DrawRoll(space, roll, parts.getLast(), true), sign));
         }
         return roll.orElseThrow();
