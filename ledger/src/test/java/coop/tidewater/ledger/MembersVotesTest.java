@@ -268,7 +268,9 @@ class MembersVotesTest {
         long rival = create(1, new Operation.CallElection(SPACE, clique, slate(1, 2)));
         assertThat(List.of(vote(1, rival, FOR), vote(2, rival, FOR))).containsOnly(DONE);
         adopt(Optional.empty());
-        town.pass(HOUR_MILLIS + Poll.SEATING.toMillis() - 1);
+        town.pass(1_000);
+        assertThat(seat(rival)).isEqualTo(NOT_ELECTED);
+        town.pass(poll(members).seatingEndsMillis() - town.nowMillis() - 1);
 
         assertThat(List.of(seat(rival), seat(members))).containsExactly(NOT_ELECTED, DONE);
         town.pass(1);
