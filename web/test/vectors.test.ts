@@ -41,6 +41,7 @@ interface Vector {
   readonly given: string;
   readonly result: string;
   readonly query: string;
+  readonly recordKey: string;
   readonly minPosition: number;
 }
 
@@ -65,6 +66,9 @@ each("requestMarks", async ({ given }) => {
   return toHex(requestMark(request));
 });
 each("forecasts", async ({ given }) => foreseen(fromHex(given)));
+each("sealedRecords", ({ given, recordKey }) =>
+  opened(new SigningKey(fromHex(vectors.seed)), fromHex(given), recordKey),
+);
 each("sealedPosts", ({ given }) => opened(new SigningKey(fromHex(vectors.seed)), fromHex(given)));
 each("varints", async ({ given }) => decode(varint, fromHex(given)));
 each("accountNames", async ({ given }) => parseAccountName(given));

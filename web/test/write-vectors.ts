@@ -23,7 +23,7 @@ import { bytes, concat, MAX_VARINT, toHex } from "../src/wire.ts";
 import { editOf, Federation, KEY, MEMBERS, rosterOf, SALT, SEED, utf8 } from "./federation.ts";
 import { forecastVectors } from "./forecasts.ts";
 import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
-import { sealedPostVectors } from "./sealed-posts.ts";
+import { sealedPostVectors, sealedRecordVectors } from "./sealed-posts.ts";
 
 const SLATE = {
   treasury: 3n,
@@ -39,6 +39,8 @@ const SLATE = {
 };
 const REJECTED = "rejected";
 const FILE = new URL("../../docs/vectors.json", import.meta.url);
+const written = (section: string) =>
+  JSON.parse(new RegExp(`"${section}": (\\[[^\\]]*\\])`).exec(readFileSync(FILE, "utf8"))?.[1] ?? "null");
 const coops = new Federation(rosterOf(0n, [0, 2, 3, 7]));
 const successors = rosterOf(1n, [2, 3, 7, 8, 9]);
 const change = coops.handOver(successors);
@@ -460,9 +462,8 @@ const vectors = {
   ],
   forecasts: forecastVectors(),
   // Ciphertexts differ each time, so these are made only if the file has none.
-  sealedPosts:
-    JSON.parse(/"sealedPosts": (\[[^\]]*\])/.exec(readFileSync(FILE, "utf8"))?.[1] ?? "null") ??
-    (await sealedPostVectors(KEY)),
+  sealedPosts: written("sealedPosts") ?? (await sealedPostVectors(KEY)),
+  sealedRecords: written("sealedRecords") ?? (await sealedRecordVectors(KEY)),
   keyCodes: [
     vector("a code", code, toHex(KEY.publicKey)),
     vector(

@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,11 +24,12 @@ import tools.jackson.databind.json.JsonMapper;
 class SealedPostVectorsTest {
     private static final JsonNode VECTORS = new JsonMapper().readTree(Path.of("../docs/vectors.json"));
 
-    @Test
-    void eachOpensAsItDoesThere() {
-        assertThat(VECTORS.get("sealedPosts").valueStream())
-                .hasSizeGreaterThan(5)
-                .allSatisfy(vector -> assertThat(opened(new Decoder(bytes(vector.get("given")))))
+    @ParameterizedTest
+    @CsvSource({"sealedPosts, 5", "sealedRecords, 3"})
+    void eachOpensAsItDoesThere(String section, int tooFew) {
+        assertThat(VECTORS.get(section).valueStream())
+                .hasSizeGreaterThan(tooFew)
+                .allSatisfy(vector -> assertThat(opened(vector))
                         .as(vector.get("name").asString())
                         .isEqualTo(vector.get("result").asString()));
     }
@@ -41,7 +44,8 @@ class SealedPostVectorsTest {
                         .isEmpty());
     }
 
-    private static String opened(Decoder in) {
+    private static String opened(JsonNode vector) {
+        var in = new Decoder(bytes(vector.get("given")));
         var envelopes = new Envelopes(Hash.ZERO, in.varint());
         var own = Hpke.KeyPair.of(SigningKey.fromSeed(bytes(VECTORS.get("seed"))));
         var group = (KeyNote.Group) KeyNote.decode(in);
@@ -63,8 +67,12 @@ class SealedPostVectorsTest {
                 .flatMap(found -> found.entrySet().stream())
                 .map(each -> each.getKey() + "=" + HexFormat.of().formatHex(each.getValue()))
                 .collect(Collectors.joining(" "));
+        long author = in.varint();
+        Hash context = vector.has("recordKey")
+                ? envelopes.recordContext(author, vector.get("recordKey").asString())
+                : envelopes.textContext(author);
         return envelopes
-                .openText(secret.get(), envelopes.textContext(in.varint()), Envelopes.SealedText.decode(in))
+                .openText(secret.get(), context, Envelopes.SealedText.decode(in))
                 .map(text -> new String(text, UTF_8) + " " + secrets + " "
                         + ask.epochs().getFirst())
                 .orElse("no text");
