@@ -25,7 +25,7 @@ A roll was first to be fixed by its first use. Then anybody could have fixed a h
 - The convener pays for every voter's ballot at the opening, 25 bytes each. If voters paid, a full quota would cost a vote, and clearing would touch 300,000 accounts.
 - A ballot falls back on the reserve, and a frozen account may cast one. Otherwise an operator could freeze the other side, or a steward spend the co-op's allowance.
 - The first ballot stands, since a lying node could hold an earlier one back and have it replace the later. But a thief may have cast it, so it can be replaced once its key has left.
-- A ballot names its roll, which is redundant, so that all three of its touches follow from its bytes. The ration then allows 8,000 a second, and two minutes for 300,000 need 2,500.
+- A ballot names its roll, which is redundant, so that all three of its touches follow from its bytes. The ration then allows 8,000 a second, and two minutes for 300,000 need 2,500. [852](852-an-assembly-and-a-race.md) measures it.
 - A poll lies in a space's tree, which already has the right readers. A co-op's tree is readable by the whole federation. A closed space takes none, since nodes must read what they count.
 
 ## Elections

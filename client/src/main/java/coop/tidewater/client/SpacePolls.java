@@ -1,6 +1,5 @@
 package coop.tidewater.client;
 
-import java.util.ArrayDeque;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.action.Action;
@@ -13,6 +12,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -66,11 +66,13 @@ public record SpacePolls(LedgerClient client, long space) {
                 .created();
         if (parts.size() > 1) {
             var sent = new ArrayDeque<CompletableFuture<Receipt>>();
-for (List<Long> part : parts.subList(1, parts.size() - 1)) {
- if (sent.size() == PARTS_AT_ONCE) { done(sent.remove()); }
- sent.add(send(new Operation.DrawRoll(space, roll, part, false), sign));
-}
-sent.forEach(SpacePolls::done);
+            for (List<Long> part : parts.subList(1, parts.size() - 1)) {
+                if (sent.size() == PARTS_AT_ONCE) {
+                    done(sent.remove());
+                }
+                sent.add(send(new Operation.DrawRoll(space, roll, part, false), sign));
+            }
+            sent.forEach(SpacePolls::done);
             done(send(new Operation.DrawRoll(space, roll, parts.getLast(), true), sign));
         }
         return roll.orElseThrow();
