@@ -1,5 +1,7 @@
 # 800: Replaying a minute
 
+**The limit chosen here lost on real machines, and [802](802-a-snapshot-into-the-cells.md) took it back.** The quicker replay stays.
+
 On 300 real nodes, `crashes.json` had a p99 of 21.6 s ([780](780-three-hundred-real-nodes-again.md), third run). The 99 that had been down for 30 s each fetched a snapshot, and few signed current blocks 40 s after their start.
 Their metrics showed a second price. For a minute afterwards their appliers took 0.45 to 0.65 of a core instead of 0.28, to fill the gap, just when every signer was needed. Each donor spent 0.18 of a core on pieces.
 
@@ -14,7 +16,7 @@ A node that opens 38 s after its last block lacks 1.5 million actions. Gossip le
 | A snapshot, installed as before | 72 to 95 | 5 to 6 | then 3 to 7 to install, and 4 to 6 for what came meanwhile | 300 MB of blocks and chains |
 | One that is patched into the cells as it comes | the same | 5 to 6 | then about 3 | the same |
 
-The last would sign a second or two sooner than the second, but leaves the gap. It also needs a second state in memory, or gives up the good one early. It was not built.
+The last would sign a second or two sooner than the second, but leaves the gap. It also needs a second state in memory, or gives up the good one early. It was not built then.
 
 ## What was built, and what each part gained
 

@@ -15,4 +15,4 @@ After 38 s of the peak it took 3.1 and 1.8.
 
 By arithmetic, with two million members: 3.5 s to open, 15.4 for the download at 126 Mbit/s, 2.9 to install, and 5.4 for what came meanwhile, at 190,000 a second. That is **27 s** on such cores, and was not run whole.
 
-Patching the cells as the pieces come would save about 2 s more of those. The download is the rest, and half of it is hashes.
+[802](802-a-snapshot-into-the-cells.md) does away with the loading. The download is the rest, and half of it is hashes.

@@ -130,6 +130,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [713](713-a-snapshot-or-the-blocks.md) A snapshot, or the blocks
 - [800](800-replaying-a-minute.md) Replaying a minute
 - [801](801-installing-a-snapshot.md) Installing a snapshot
+- [802](802-a-snapshot-into-the-cells.md) A snapshot, written into the cells
 
 ## Disks and coming back
 

@@ -121,11 +121,11 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
 
     /** To check a piece of a snapshot, and to stage it. */
     double keeping(int bytes) {
-        return bytes / 300.0 * applyMicrosPerItem;
+        return bytes / 200.0 * applyMicrosPerItem;
     }
 
-    /** To install a snapshot and to load it. A manifest has a byte for every twenty members. */
+    /** To write a snapshot into the cells and onto the disk. A manifest has a byte for every twenty members. */
     double installing(int manifestBytes) {
-        return manifestBytes * 12.0 * applyMicrosPerItem;
+        return manifestBytes * 3.0 * applyMicrosPerItem;
     }
 }

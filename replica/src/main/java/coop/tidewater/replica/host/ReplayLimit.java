@@ -11,7 +11,7 @@ import coop.tidewater.protocol.block.BlockHeader;
  * @param stateActions if it gains nothing by replaying, it skips as few as this: what takes as long as a snapshot of its state
  */
 public record ReplayLimit(long actions, long blocks, int stuckMillis, long stateActions) {
-    /** A snapshot takes as long as fetching and replaying about so many actions for each account. */
+    /** A snapshot takes as much of the processor as replaying about so many actions for each account. */
     private static final double ACTIONS_PER_ACCOUNT = 0.5;
 
     /** Fewer take only seconds, which is not worth a gap in the history. */
