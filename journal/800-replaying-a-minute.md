@@ -62,3 +62,8 @@ three donors that also answer all clients spared it 5 to 7 MB a second, and its 
 | One root for a stretch of blocks | A stretch must end at each checkpoint, and 131,000 actions still touch 100,000 accounts. So hashing would halve: by estimate 1.7 µs of 10, none of it on the writer. The blocks between could not be shown, and checkpoints count each block's changes |
 | Not voting until the ledger is level | The link would bring 22 MB a second, but 4.7 of them are new blocks. It saves about as much as rejoining then costs |
 | Overlapping only what peers have certified | That would let a returning node gain in an overload ([load-13](load-13-a-return-into-an-overload.md)), by keeping all others slower. A starved signer, of just 201, needs the overlap more |
+
+## Tests that were changed
+
+`ComingBackTest` and `JunkSlicesTest` each need answers longer than a slice, and failed for want of any once the keys were left out. `Script`'s bursts now have 1,100 actions instead of 800, so as many bytes as before.
+The forger in `AttacksTest` spoils the evidence in a lean body too. `CatchUpTest` has the limit of 802.
