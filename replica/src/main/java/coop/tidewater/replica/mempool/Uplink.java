@@ -1,5 +1,7 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.FULLEST_TIMES_COMFORTABLE;
+import static coop.tidewater.replica.Tuning.HIDDEN_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
 import static coop.tidewater.replica.Tuning.COMFORTABLE_SHARE;
 import static coop.tidewater.replica.Tuning.KEPT_SHARE;
@@ -28,6 +30,8 @@ public final class Uplink {
     private int listeners = 1;
     private long creators = 1;
     private long spentMillis;
+    private long keptBytes;
+    private boolean hasBacklog;
 
     Uplink(SendQueue sendQueue, Tempo tempo, Clock clock) {
         this.sendQueue = sendQueue;
@@ -40,6 +44,12 @@ public final class Uplink {
     public void pushesTo(int peers, long creatorCount) {
         listeners = Math.max(1, peers);
         creators = Math.clamp(creatorCount, 1, listeners);
+    }
+
+    /** @param keptBytes of this node's own actions, for its next event */
+    void holds(long keptBytes, boolean hasBacklog) {
+        this.keptBytes = keptBytes;
+        this.hasBacklog = hasBacklog;
     }
 
     int eventMillis() {
@@ -65,12 +75,14 @@ public final class Uplink {
      */
     long roomBytes() {
         double share = PAYLOAD_SHARE * Math.max(link.share(), COMFORTABLE_SHARE);
-        return (long) payloadBytes.refill(clock.nowMillis(), perSecond(share), 1 + 1.5 * perEvent(share));
+        long savedBytes = (long) payloadBytes.refill(clock.nowMillis(), perSecond(share), 1 + 1.5 * perEvent(share));
+        return hasBacklog ? savedBytes : Math.min(savedBytes, 1 + perEvent(evenShare()));
     }
 
     void spend(long bytes) {
         payloadBytes.spend(bytes);
         spentMillis = clock.nowMillis();
+        keptBytes = 0;
     }
 
     /** What an event is filled to by choice. */
@@ -84,7 +96,8 @@ public final class Uplink {
 
     /** What it is filled to for peers. A node whose link is weak takes nothing from them. */
     long hospitableBytes() {
-        return link.share() < 0.5 ? 0 : perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2));
+        long evenBytes = perEvent(evenShare()) - (hasBacklog ? 0 : keptBytes);
+        return link.share() < 0.5 ? 0 : Math.min(evenBytes, perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2)));
     }
 
     /** How much one peer may have carried a second time. */
@@ -97,7 +110,7 @@ public final class Uplink {
     }
 
     boolean isFull(double loadBytesPerSecond) {
-        return loadBytesPerSecond >= perSecond(PAYLOAD_SHARE);
+        return loadBytesPerSecond >= perSecond(Math.min(PAYLOAD_SHARE, evenShare() / FULLEST_TIMES_COMFORTABLE));
     }
 
     /** How long an event takes to reach its last peer, from a node with this load. */
@@ -109,6 +122,11 @@ public final class Uplink {
     private double comfortableShare() {
         double keptShare = Math.min(KEPT_SHARE, KEPT_UPLOAD_MILLIS / eventMillis());
         return Math.clamp(fullness() * PAYLOAD_SHARE, keptShare, PAYLOAD_SHARE);
+    }
+
+    /** With no seat to spare, a round lasts until its fullest event has come. If that grew with the round, long rounds would feed themselves. */
+    private double evenShare() {
+        return Math.max(HIDDEN_UPLOAD_MILLIS / eventMillis(), Math.max(COMFORTABLE_SHARE, FULLEST_TIMES_COMFORTABLE * comfortableShare()));
     }
 
     /** Above 1, the mean event is too full to have room for a busy node's actions. */
