@@ -7,7 +7,7 @@ Only that one event needs the time, and its creator knows beforehand that its ti
 |---|---|
 | **Keep back** the ticket of an event that is too late to reach nearly all | Tried in 611 and 722 without gain. It now goes by the node's own distances and the measured time to spare |
 | **Early:** a low ticket leaves before the beat, if it has far to go | It then has fewer sources, so more events miss their first judge |
-| **Light:** its node forwards its actions, so that the event is quick to upload | Built in the commit "Let a low ticket leave early and light, and a late one not at all", and removed |
+| **Light:** its node forwards its actions, so that the event is quick to upload | Built in `6b58d913`, and removed |
 
 **A model** of 300 seats with the real rule, pauses, uploads and a queue at each receiver, over 900 rounds. The wait is from an action's arrival until it is ordered, p50 / p99 in ms.
 

@@ -41,6 +41,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [820](820-applying-before-the-decision.md) Applying before the decision
 - [821](821-tickets-that-arrive-in-time.md) Tickets that arrive in time
 - [822](822-one-wish-for-each-seat.md) One wish for each seat
+- [823](823-long-rounds-fed-themselves.md) Long rounds fed themselves
 - [730](730-bounded-work-for-a-node-that-is-behind.md) Bounded work for a node that is behind
 - [732](732-what-the-replicas-thread-spends.md) What the replica's thread spends
 - [733](733-pulls-in-vain.md) Pulls in vain
@@ -86,6 +87,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [330](330-one-fair-queue-for-everything.md) One fair queue for everything at the door
 - [331](331-a-window-for-overload.md) Overload: a deep, fair queue behind a window
 - [721](721-a-release-rate-without-memory.md) A release rate without memory
+- [824](824-what-a-backlog-waits-for.md) What a backlog waits for
 - [332](332-credit-that-events-earn.md) Forwarding on credit that events earn
 - [333](333-a-proxy-that-fell-behind.md) Shorter answers, and a proxy that fell behind
 - [410](410-one-queue-out-of-three-hundred.md) One queue out of three hundred

@@ -1,9 +1,9 @@
 package coop.tidewater.replica.mempool;
 
-import static coop.tidewater.replica.Tuning.FULLEST_TIMES_COMFORTABLE;
-import static coop.tidewater.replica.Tuning.HIDDEN_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.CLIENT_BYTES_PER_ACTION;
 import static coop.tidewater.replica.Tuning.COMFORTABLE_SHARE;
+import static coop.tidewater.replica.Tuning.FULLEST_TIMES_COMFORTABLE;
+import static coop.tidewater.replica.Tuning.HIDDEN_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.KEPT_SHARE;
 import static coop.tidewater.replica.Tuning.KEPT_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
@@ -97,7 +97,9 @@ public final class Uplink {
     /** What it is filled to for peers. A node whose link is weak takes nothing from them. */
     long hospitableBytes() {
         long evenBytes = perEvent(evenShare()) - (hasBacklog ? 0 : keptBytes);
-        return link.share() < 0.5 ? 0 : Math.min(evenBytes, perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2)));
+        return link.share() < 0.5
+                ? 0
+                : Math.min(evenBytes, perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2)));
     }
 
     /** How much one peer may have carried a second time. */
@@ -126,7 +128,9 @@ public final class Uplink {
 
     /** With no seat to spare, a round lasts until its fullest event has come. If that grew with the round, long rounds would feed themselves. */
     private double evenShare() {
-        return Math.max(HIDDEN_UPLOAD_MILLIS / eventMillis(), Math.max(COMFORTABLE_SHARE, FULLEST_TIMES_COMFORTABLE * comfortableShare()));
+        return Math.max(
+                HIDDEN_UPLOAD_MILLIS / eventMillis(),
+                Math.max(COMFORTABLE_SHARE, FULLEST_TIMES_COMFORTABLE * comfortableShare()));
     }
 
     /** Above 1, the mean event is too full to have room for a busy node's actions. */
