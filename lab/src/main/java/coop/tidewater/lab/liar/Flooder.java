@@ -122,7 +122,7 @@ public final class Flooder implements Middleman {
                 round,
                 tips,
                 Optional.of(any(seen).signedHeader()),
-                true,
+                Message.Listening.YES,
                 Message.Witness.YES,
                 0);
     }

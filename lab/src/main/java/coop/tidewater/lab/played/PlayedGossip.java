@@ -82,7 +82,7 @@ final class PlayedGossip {
                 graph.highestRound(),
                 graph.tipsAt(node),
                 graph.tipOf(PlayedNodes.REAL_NODE).map(Event::signedHeader),
-                false,
+                Message.Listening.UNLESS_FAR_BEHIND,
                 Message.Witness.YES,
                 0));
     }

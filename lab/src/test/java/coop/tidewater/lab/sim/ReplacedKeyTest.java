@@ -72,7 +72,7 @@ class ReplacedKeyTest {
                                     told.round(),
                                     told.tips(),
                                     told.yourNewest(),
-                                    told.votesFirst(),
+                                    told.listening(),
                                     Message.Witness.YES,
                                     told.token())
                             : message);

@@ -158,7 +158,7 @@ final class Specimens {
                                 9,
                                 Event.slotsOf(event.parents()),
                                 Optional.of(event.signedHeader()),
-                                true,
+                                Message.Listening.YES,
                                 Message.Witness.YES,
                                 1),
                         new Message.Parents(event.ref(), List.of(Hash.ZERO)),

@@ -32,6 +32,7 @@ public final class Counters {
         CREATORS_FOUND_COSTLY,
         MESSAGES_OVER_LIMIT,
         MESSAGES_SHED,
+        SWEEPS_WITHOUT_PUSHES,
         OFFENCES,
         ITEMS_CHECKED,
         ITEMS_CHECKED_LATE,

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.peers;
 
+import coop.tidewater.replica.wire.Message.Listening;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
@@ -30,8 +31,8 @@ public final class Peer {
     @Nullable
     PublicKey key;
 
-    /** As of its last claim. It has no use for new events yet. */
-    boolean isFarBehind;
+    /** As of its last claim. */
+    boolean wantsPushes = true;
 
     /** The certified height that it claims, or -1 if it has not said since it connected. */
     long height = -1;
@@ -45,7 +46,7 @@ public final class Peer {
     /** On its present link. */
     boolean hasNamedItsEpoch;
 
-    boolean votesFirst;
+    Listening listening = Listening.UNLESS_FAR_BEHIND;
 
     /** As of its last status on this link. */
     Witness witness = Witness.NO;
@@ -77,8 +78,8 @@ public final class Peer {
         return creator >= 0 && roster.seat(creator).nodeKey().equals(key);
     }
 
-    public boolean isFarBehind() {
-        return isFarBehind;
+    public boolean wantsPushes() {
+        return wantsPushes;
     }
 
     public long roundTripMillis() {
@@ -98,10 +99,10 @@ public final class Peer {
         return epoch.number();
     }
 
-    public void claims(EpochId claimedEpoch, boolean claimsToVoteFirst, Witness claimedWitness) {
+    public void claims(EpochId claimedEpoch, Listening claimedListening, Witness claimedWitness) {
         epoch = claimedEpoch;
         hasNamedItsEpoch = true;
-        votesFirst = claimsToVoteFirst;
+        listening = claimedListening;
         witness = claimedWitness;
     }
 

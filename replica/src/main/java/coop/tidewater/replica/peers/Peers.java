@@ -231,8 +231,12 @@ public final class Peers {
         if (get(id).isForeign) {
             return;
         }
-        boolean listens = get(id).votesFirst && get(id).epoch() == roster.epoch();
-        get(id).isFarBehind = !listens && ownHeight - certifiedHeight > 2L * CURRENT_LAG_BLOCKS;
+        boolean isNear = ownHeight - certifiedHeight <= 2L * CURRENT_LAG_BLOCKS;
+        get(id).wantsPushes = switch (get(id).listening) {
+            case YES -> isNear || get(id).epoch() == roster.epoch();
+            case UNLESS_FAR_BEHIND -> isNear;
+            case NO -> false;
+        };
         get(id).height = certifiedHeight;
     }
 

@@ -108,7 +108,7 @@ final class MessageCodec {
                 encodeTips(status.tips(), out.varint(status.round() + 1));
                 out.flag(status.yourNewest().isPresent());
                 status.yourNewest().ifPresent(newest -> newest.encode(out));
-                out.flag(status.votesFirst()).choice(status.witness()).varint(status.token());
+                out.choice(status.listening()).choice(status.witness()).varint(status.token());
             }
             case Message.Question question -> encodeQuestion(question, out.octet(QUESTION));
             case Message.Answer answer -> {
@@ -187,8 +187,7 @@ final class MessageCodec {
                         in.varint() - 1,
                         decodeTips(in),
                         in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
-                        in.flag(),
-                        in.choice(Message.Witness.values()),
+                        in.choice(Message.Listening.values()), in.choice(Message.Witness.values()),
                         in.varint());
             case QUESTION -> decodeQuestion(in);
             case ANSWER ->

@@ -32,7 +32,7 @@ class ReadGateTest {
 
     private boolean opensIfThePeersAreIn(EpochId epoch) {
         for (int peer = 1; peer < 4; peer++) {
-            node.peers.get(peer).claims(epoch, false, Message.Witness.YES);
+            node.peers.get(peer).claims(epoch, Message.Listening.UNLESS_FAR_BEHIND, Message.Witness.YES);
             node.peers.claims(peer, 0, 0);
         }
         gate.sweep();

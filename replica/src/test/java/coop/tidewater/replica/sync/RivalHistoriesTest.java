@@ -157,7 +157,7 @@ class RivalHistoriesTest {
     private void hear(Lineage history, int... peers) {
         for (int id : peers) {
             histories.put(id, history);
-            node.peers.get(id).claims(history.id(), false, Message.Witness.YES);
+            node.peers.get(id).claims(history.id(), Message.Listening.UNLESS_FAR_BEHIND, Message.Witness.YES);
             node.peers.compare(node.peers.get(id), certifier.lineage());
             node.peers.claims(id, endOf(history).height(), certifier.certified().height());
         }
