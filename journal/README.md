@@ -45,6 +45,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [730](730-bounded-work-for-a-node-that-is-behind.md) Bounded work for a node that is behind
 - [732](732-what-the-replicas-thread-spends.md) What the replica's thread spends
 - [733](733-pulls-in-vain.md) Pulls in vain
+- [831](831-a-link-that-is-too-thin-for-the-events.md) A link that is too thin for the events
 
 ## Liars
 
@@ -63,6 +64,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [383](383-what-twenty-thousand-seeds-found.md) What 20,000 seeds found, and a stall that is not mended
 - [403](403-hashes-alone-and-three-heuristics-less.md) The hashes alone, and three heuristics less
 - [731](731-where-forks-and-hoards-lose-their-time.md) Where forks and hoards lose their time
+- [830](830-what-real-liars-cost.md) What real liars cost
+- [832](832-batches-that-are-only-looked-up.md) Batches that are only looked up
 
 ## Signatures
 
