@@ -31,4 +31,4 @@ The 5,600 positions a second of that phase had another cause: some 50 restarted 
 
 Where the link only queues, as with 8 of 40 nodes on 15 Mbit/s, it never sets in, and the run is the same to the last count.
 
-**Left.** On a link that has hardly room for the blocks, the node still fell behind, though it came back sooner. By reading, the `Downloader` paces itself by the configured link, and charges nothing for asking again.
+**Left.** On a link that has hardly room for the blocks, the node still fell behind, though it came back sooner. By reading, the `Downloader` paces itself by the configured link. It now charges for asking again, whose gain was not measured by itself.

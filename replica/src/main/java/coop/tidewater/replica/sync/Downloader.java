@@ -36,7 +36,7 @@ public final class Downloader {
         final Fetcher<Message.Request> fetcher = new Fetcher<>(
                 new Fetcher.Policy(SLOW_MILLIS, 1, DOWNLOADS_PER_PEER),
                 Downloader.this::holdersOf,
-                (peer, request) -> peers.send(peer.id, request),
+                this::ask,
                 peers,
                 peers::sources,
                 clock);
@@ -47,6 +47,12 @@ public final class Downloader {
         Line(Lane lane) {
             slices = new Slices(lane == Lane.BLOCKS ? blockRoomBytes : UNCHECKED_BYTES, fetcher::awaits);
             usualBytes = lane == Lane.BLOCKS ? DOWNLOAD_BYTES_UNDER_WAY / CANDIDATES : Message.Slice.MAX_BYTES;
+        }
+
+        /** A repeat is charged too, since the first answer may still come. */
+        private void ask(Peer peer, Message.Request request) {
+            yieldTo((long) usualBytes);
+            peers.send(peer.id, request);
         }
 
         void answered(int peer, Message.Request request, int bytes) {
@@ -102,7 +108,6 @@ public final class Downloader {
         if (!line.fetcher.wants(request)) {
             line.fetcher.want(request, delayMillis);
             line.fetcher.tick();
-            yieldTo((long) line.usualBytes);
         }
     }
 
