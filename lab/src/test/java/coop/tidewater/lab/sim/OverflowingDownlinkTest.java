@@ -59,7 +59,9 @@ class OverflowingDownlinkTest {
 
         @Override
         public void incoming(int peer, Message message, Channel replica) {
-            byPeer.computeIfAbsent(peer, _ -> new Connection()).packets.add(new Packet(message, clock.nowMillis() + (isHealed() ? 0 : DELAY_MILLIS)));
+            byPeer.computeIfAbsent(peer, _ -> new Connection())
+                    .packets
+                    .add(new Packet(message, clock.nowMillis() + (isHealed() ? 0 : DELAY_MILLIS)));
             byPeer.forEach((sender, connection) -> deliver(sender, connection, replica));
         }
 
@@ -69,9 +71,10 @@ class OverflowingDownlinkTest {
 
         private void deliver(int peer, Connection connection, Channel replica) {
             long now = clock.nowMillis();
-            while (connection.packets.peek() instanceof Packet next && now >= Math.max(next.dueMillis, connection.stalledUntilMillis)) {
+            while (connection.packets.peek() instanceof Packet next
+                    && now >= Math.max(next.dueMillis, connection.stalledUntilMillis)) {
                 double perSecond = BYTES_PER_SECOND * (isHealed() ? 4.0 : 1.0);
- if (room.take((double) next.message.wireBytes(), now, perSecond, perSecond / 4)) {
+                if (room.take((double) next.message.wireBytes(), now, perSecond, perSecond / 4)) {
                     connection.timeouts = 0;
                     replica.pass(peer, connection.packets.remove().message);
                 } else {

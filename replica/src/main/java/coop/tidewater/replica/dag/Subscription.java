@@ -37,7 +37,8 @@ public final class Subscription {
             isOn = mayBeNeeded || promptMillis >= wantedPromptMillis;
         } else if (behindMillis >= SLOW_MILLIS) {
             isOn = false;
-            wantedPromptMillis = Math.clamp(onMillis < NEEDED_MILLIS ? 2 * wantedPromptMillis : 0, SLOW_MILLIS / 2, NEEDED_MILLIS);
+            wantedPromptMillis =
+                    Math.clamp(onMillis < NEEDED_MILLIS ? 2 * wantedPromptMillis : 0, SLOW_MILLIS / 2, NEEDED_MILLIS);
         }
     }
 }

@@ -1,6 +1,5 @@
 package coop.tidewater.replica.peers;
 
-import coop.tidewater.replica.wire.Message.Listening;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
@@ -11,6 +10,7 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.TokenBucket;
+import coop.tidewater.replica.wire.Message.Listening;
 import coop.tidewater.replica.wire.Message.Witness;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;

@@ -187,7 +187,8 @@ final class MessageCodec {
                         in.varint() - 1,
                         decodeTips(in),
                         in.flag() ? Optional.of(SignedHeader.decode(in)) : Optional.empty(),
-                        in.choice(Message.Listening.values()), in.choice(Message.Witness.values()),
+                        in.choice(Message.Listening.values()),
+                        in.choice(Message.Witness.values()),
                         in.varint());
             case QUESTION -> decodeQuestion(in);
             case ANSWER ->

@@ -32,7 +32,8 @@ class SubscriptionTest {
 
     @Test
     void aLinkThatIsPromptOnlyWhileItIsEmptyIsTriedEverMoreSeldom() {
-        assertThat(Stream.generate(this::millisOff).limit(7)).containsExactly(500, 1_000, 2_000, 4_000, 8_000, NEEDED_MILLIS, NEEDED_MILLIS);
+        assertThat(Stream.generate(this::millisOff).limit(7))
+                .containsExactly(500, 1_000, 2_000, 4_000, 8_000, NEEDED_MILLIS, NEEDED_MILLIS);
 
         millisUntilItChanges(0, 1, false);
         assertThat(millisOff()).isEqualTo(500);
