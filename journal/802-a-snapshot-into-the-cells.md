@@ -35,6 +35,12 @@ Real: `LedgerBenchmark return FOLDER 42`, 76 MB, one run each under a profiler o
 | After [801](801-installing-a-snapshot.md) | 9.6 | 820 |
 | Now | **6.5** | 595 |
 
+Simulated as in 800, one seed, the ten nodes were level 13 s after opening at the median, and 19 at worst; by replay it was 16 and 22. Other work had landed in between. They held all history 57 s after their start.
+The simulator's returning node still has more of its processor than a real one had.
+
+With ten million members, `return FOLDER 250` in the mix of 801 fetched 898 MB, as much as after 20 minutes. Checking took 12 s and installing 5.6, against 23 and 28 in [712](712-ten-million-at-the-peak.md). That is one real run each, and this one's machine was less crowded.
+With 11 s to open, 57 for the download and 17 for what came meanwhile, that makes **91 s** by arithmetic, and the aim is 90. That node's memory was not measured again.
+
 **Three smaller changes,** none of them timed by itself. Pieces are asked only of peers that have reached the snapshot. A node that is behind checks no signatures for others.
 The applier runs ten steps of niceness ahead, where the process may.
 
@@ -45,4 +51,4 @@ The gap is back: 300 MB of blocks and chains, and a third of a core of the appli
 ## Next
 
 A pause's return still replays, and its first seconds go on pulling the graph. The blocks between a snapshot and the node's first own round are fetched only after installing.
-Gaps are filled on the applier's thread, where each stretch of lines holds up a live block.
+Gaps are filled on the applier's thread, where each stretch of lines holds up a live block. So are posts, from 15 to 29 blocks behind on: in the simulator that drew the last 45 blocks of the slowest nodes out over 6 s.
