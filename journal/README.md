@@ -177,6 +177,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [750](750-what-the-review-of-the-shards-left.md) Erased texts in a period that never seals, and what else that review had left
 - [891](891-a-lost-table-file.md) A lost table file kept a node from starting
 - [840](840-the-last-copy-and-the-remains-of-a-lost-period.md) Pruning deleted the last copy, and a lost period kept erased texts
+- [842](842-history-rescue-and-sheets-against-their-aims.md) Old reads, the long run, the move and sheets, against their aims
 - [history-1](history-1-shards-over-a-thin-link.md) Shards came too slowly over a thin link
 - [752](752-coding-waits-at-the-peak.md) Coding waits at the peak
 - [753](753-why-the-protocols-for-gaps-stay.md) Why the protocols for gaps and the archiver stay

@@ -672,7 +672,7 @@ class SealedHistoryTest {
             }
             faulty.forEach(peer -> heal(peer, network));
             if (dice.chance(0.3)) {
-                network.admit();
+                network.admitAfterFaults();
             }
             network.settle();
             if (dice.chance(0.3)) {

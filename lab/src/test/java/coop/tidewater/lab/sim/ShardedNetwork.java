@@ -316,8 +316,22 @@ final class ShardedNetwork {
     }
 
     void admit(int seat) {
+        admit(seat, false);
+    }
+
+    /** Seats that have only just healed may have yet to say what they hold, and until then the ledger must refuse. */
+    void admitAfterFaults() {
+        admit(nextSeat, true);
+    }
+
+    private void admit(int seat, boolean mayHaveToWait) {
         Candidate candidate = StandInSigner.newKeysFor(seat, nextSeat++);
-        assertThat(vote(new Change.Admit(candidate))).isEqualTo(Verdict.DONE);
+        Verdict verdict = vote(new Change.Admit(candidate));
+        if (mayHaveToWait && verdict == Verdict.TOO_MANY_SEATS) {
+            settle();
+            verdict = vote(new Change.Admit(candidate));
+        }
+        assertThat(verdict).isEqualTo(Verdict.DONE);
         var peer = new Peer(candidate.seat(), new MemoryStore());
         peer.catchUpWith(ledger());
         peers.put(seat, peer);
