@@ -1,5 +1,9 @@
 package coop.tidewater.lab.bench;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -37,7 +41,11 @@ import picocli.CommandLine.Option;
                 "The same command restarts it. Its keys derive from the workload's seed: never use it for a real network.")
 final class FleetNodeCommand implements Callable<Integer> {
     private static final String LOCK = "founding.lock";
+    private static final String FOUNDED = "founded";
     private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+
+    @Spec
+    private CommandSpec command;
 
     @Mixin
     private PlanOptions planOptions;
@@ -100,7 +108,8 @@ final class FleetNodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Launch launch = prepare();
+        prepareUnlessRepeated();
+        Launch launch = launch();
         if (foundsOnly) {
             System.out.println(Genesis.fromBytes(Files.readAllBytes(new NetworkFolder(folder).genesisFile()))
                     .hash());
@@ -142,19 +151,33 @@ final class FleetNodeCommand implements Callable<Integer> {
         return Long.parseLong(Files.readString(file).strip());
     }
 
-    private Launch prepare() throws IOException {
+    /** Parsing the workload would add half a second to each restart, which no operator's node spends. */
+    private void prepareUnlessRepeated() throws IOException {
+        Path last = new NetworkFolder(folder).node(index).path().resolve("prepared-for");
+        String order = command.commandLine().getParseResult().originalArgs() + planOptions.workloadText();
+        if (!Files.exists(last) || !Arrays.equals(Files.readAllBytes(last), order.getBytes(StandardCharsets.UTF_8))) {
+            prepare();
+            Files.writeString(last, order);
+        }
+    }
+
+    private List<Integer> nodesHere() {
+        return IntStream.range(0, planOptions.nodes())
+                .filter(node -> hosts.areTogether(node, index))
+                .boxed()
+                .toList();
+    }
+
+    private void prepare() throws IOException {
         String networkName = planOptions.networkName();
         int nodes = planOptions.nodes();
         if (index < 0 || index >= nodes) {
             throw new WorkloadException("--index must be from 0 to " + (nodes - 1));
         }
-        List<Integer> here = IntStream.range(0, nodes)
-                .filter(node -> hosts.areTogether(node, index))
-                .boxed()
-                .toList();
+        List<Integer> here = nodesHere();
         List<Address> peers = IntStream.range(0, nodes).mapToObj(hosts::peer).toList();
         String purpose = "nodes %s of %s at %s".formatted(here, networkName, peers);
-        Path marker = Files.createDirectories(folder).resolve("founded");
+        Path marker = Files.createDirectories(folder).resolve(FOUNDED);
         Map<String, String> settings = new HashMap<>();
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
                 var _ = lock.lock()) {
@@ -184,9 +207,14 @@ final class FleetNodeCommand implements Callable<Integer> {
                         Hosts.listening(hosts.api(index)),
                         Hosts.listening(hosts.peer(index)),
                         settings);
+    }
+
+    private Launch launch() throws IOException {
+        Founded founded = Founded.read(folder.resolve(FOUNDED));
+        List<Integer> here = nodesHere();
         boolean hasPart = founded.actors().contains(index);
         List<String> honest = nodeOptions.command(
-                network.node(index),
+                new NetworkFolder(folder).node(index),
                 nodeOptions.heapMegabytes(founded.accounts(), here.size()),
                 Cores.shared(here.size()).perNode());
         return new Launch(hasPart ? LyingNode.command(honest) : honest, hasPart);

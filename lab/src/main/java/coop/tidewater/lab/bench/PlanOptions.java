@@ -1,5 +1,8 @@
 package coop.tidewater.lab.bench;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.io.IOException;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.lab.workload.WorkloadException;
@@ -63,6 +66,11 @@ final class PlanOptions {
 
     String networkName() {
         return BenchPlan.networkName(scaling().apply(Workload.read(workload)), nodes());
+    }
+
+    /** Empty if there is no such file, which reading it as a workload then reports. */
+    String workloadText() throws IOException {
+        return Files.isRegularFile(workload) ? Files.readString(workload, StandardCharsets.ISO_8859_1) : "";
     }
 
     boolean hasDevices() {

@@ -30,6 +30,10 @@ public record NodeFolder(Path path) {
     /** Compiling then takes half as long, and the code is no slower: journal 181. */
     private static final List<String> MODEST_INLINING = List.of("-XX:InlineSmallCode=600", "-XX:FreqInlineSize=100");
 
+    /** Vectors are a hundred times too slow to use until they are compiled, so they should not wait their turn: journal 810. */
+    private static final List<String> VECTORS_FIRST = List.of(
+            "-XX:CompileCommand=quiet", "-XX:CompileCommand=CompileThresholdScaling,coop.tidewater.verifier.*::*,0.1");
+
     /** By these the launcher has the native libraries loaded from the program's own folder. */
     private static final List<String> NATIVE_LIBRARY_PROPERTIES = List.of(
             "java.library.path",
@@ -109,6 +113,7 @@ public record NodeFolder(Path path) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(heapOptions(heapMegabytes, cores));
         command.addAll(MODEST_INLINING);
+        command.addAll(VECTORS_FIRST);
         NATIVE_LIBRARY_PROPERTIES.stream()
                 .filter(name -> System.getProperty(name) != null)
                 .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
