@@ -27,16 +27,12 @@ public final class FairScheduler {
     final class Job {
         private final Source source;
         private final List<FairShare> path;
-        private final IntSupplier slots;
+        private final int slots;
         private final Supplier<CompletableFuture<Long>> work;
         private final Runnable then;
 
         private Job(
-                Source source,
-                List<FairShare> path,
-                IntSupplier slots,
-                Supplier<CompletableFuture<Long>> work,
-                Runnable then) {
+                Source source, List<FairShare> path, int slots, Supplier<CompletableFuture<Long>> work, Runnable then) {
             this.source = source;
             this.path = path;
             this.slots = slots;
@@ -56,7 +52,6 @@ public final class FairScheduler {
     private final TokenBucket ration = new TokenBucket();
     private double share = Double.POSITIVE_INFINITY;
     private LongSupplier pauseNanos = () -> 0;
-    private @Nullable Batching batching;
     private int freeSlots;
     private boolean isDispatchDue;
 
@@ -84,42 +79,23 @@ public final class FairScheduler {
         return this;
     }
 
-    /** For jobs that cost less when they begin together, up to so many slots. */
-    public FairScheduler inBatchesOf(IntSupplier goodSlots) {
-        batching = new Batching(goodSlots);
-        return this;
-    }
-
     /**
      * @param work returns the nanoseconds that it is to be charged beyond those that it ran for
      * @param then runs on the I/O thread after the work. Neither runs if the source's connection closes first.
      */
     public void schedule(Source source, LongSupplier work, Runnable then) {
-        schedule(source, source.path(), () -> 1, true, () -> CompletableFuture.completedFuture(work.getAsLong()), then);
+        schedule(source, source.path(), 1, () -> CompletableFuture.completedFuture(work.getAsLong()), then);
     }
 
     /**
-     * @param slots how many it takes, which is asked as it begins. A short job must take few, since a slot is refilled only when the I/O thread next wakes
-     * @param isFull whether it is a batch by itself
+     * @param slots how many it takes. A short job must take few, since a slot is refilled only when the I/O thread next wakes
      * @param work in a pool it may end later, and keeps its slots until then
      */
     public void schedule(
-            Source source,
-            List<FairShare> path,
-            IntSupplier slots,
-            boolean isFull,
-            Supplier<CompletableFuture<Long>> work,
-            Runnable then) {
+            Source source, List<FairShare> path, int slots, Supplier<CompletableFuture<Long>> work, Runnable then) {
         var job = new Job(source, path, slots, work, then);
         source.jobs.add(job);
         waiting.add(job.path, job);
-        long gatheringNanos = batching == null || isDispatchDue || isFull
-                ? 0
-                : batching.waitNanos(loop.clock().nowNanos());
-        if (gatheringNanos > 0) {
-            isDispatchDue = true;
-            loop.postAfter(gatheringNanos, this::dispatch);
-        }
         dispatchSoon();
     }
 
@@ -162,16 +138,13 @@ public final class FairScheduler {
     }
 
     private void begin(Job job) {
+
         job.source.jobs.remove(job);
-        int slots = job.slots.getAsInt();
-        if (batching != null) {
-            batching.began(slots, loop.clock().nowNanos());
-        }
         if (pool == null) {
             end(job, timed(job).join());
             return;
         }
-        freeSlots -= slots;
+        freeSlots -= job.slots;
         pool.execute(() -> {
             CompletableFuture<Long> spent = CompletableFuture.completedFuture(0L);
             try {
@@ -179,7 +152,7 @@ public final class FairScheduler {
             } finally {
                 spent.exceptionally(_ -> 0L)
                         .thenAccept(nanos -> loop.post(() -> {
-                            freeSlots += slots;
+                            freeSlots += job.slots;
                             dispatchSoon();
                             end(job, nanos);
                         }));

@@ -67,14 +67,17 @@ public final class Lane {
     public void askForTurns(int atOnce) {
         while (size() > 0 && turns < Math.max(atOnce, isBusyHub() ? destination.turnsAtOnce() : 1)) {
             var turn = new ArrayList<Ticket>();
+            while (size() > 0 && turn.size() < destination.requestsPerTurn()) {
+                turn.add((overdue.isEmpty() ? queue : overdue).remove());
+            }
             turns++;
+            inTurns += turn.size();
             destination
                     .scheduler()
                     .schedule(
                             source,
                             path.get(),
-                            () -> fill(turn),
-                            fill(turn) == destination.requestsPerTurn(),
+                            turn.size(),
                             () -> destination.work().apply(turn),
                             () -> {
                                 turns--;
@@ -82,15 +85,6 @@ public final class Lane {
                                 afterTurn.run();
                             });
         }
-    }
-
-    /** When it is asked for, and again as it begins. Gives its size. */
-    private int fill(List<Ticket> turn) {
-        while (size() > 0 && turn.size() < destination.requestsPerTurn()) {
-            turn.add((overdue.isEmpty() ? queue : overdue).remove());
-            inTurns++;
-        }
-        return turn.size();
     }
 
     /** Turns are charged when they end, so a stranger with several would have had them all before it owed anything. */

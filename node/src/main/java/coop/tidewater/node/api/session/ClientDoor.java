@@ -137,8 +137,7 @@ public final class ClientDoor {
                 new PooledSignatures(workers.intake, ledger.genesis().hash(), workers.verifier, clock::nowNanos);
         var validator = new ActionValidator(ledger, host, reads, desk, signatures);
         int actionTurnsAtOnce = 2 + workers.cores;
-        var intake = new FairScheduler(thread, signatures, actionTurnsAtOnce * ACTIONS_PER_TURN)
-                .inBatchesOf(workers.verifier::goodBatchSize);
+        var intake = new FairScheduler(thread, signatures, actionTurnsAtOnce * ACTIONS_PER_TURN);
         var readers = new FairScheduler(thread, workers.readers, 2 * READER_THREADS * READS_PER_TURN);
         var downloads = new FairScheduler(thread, workers.downloads, 1).rationedTo(DOWNLOADS_SHARE);
         var far = new FairScheduler(thread, workers.archives, ARCHIVE_THREADS).pausedBy(ration::restNanos);
