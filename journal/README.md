@@ -78,6 +78,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [741](741-links-that-survive-a-slow-peer.md) Links that survive a slow peer
 - [742](742-fewer-and-cheaper-checks.md) Fewer and cheaper checks
 - [743](743-keys-still-travel-whole.md) Keys still travel whole
+- [810](810-a-quicker-start.md) A quicker start
+- [811](811-events-without-keys.md) Events without their keys
+- [812](812-why-the-doors-checks-stay-dear.md) Why the door's checks stay dear
 - [622](622-lean-events.md) Lean events
 
 ## Admission, forwarding and overload
