@@ -17,9 +17,9 @@ The door's batches are small, but large ones would not help. One action in 200 o
 | Cores at the door | Without | With |
 |---|---|---|
 | AVX2 | 0.23, 0.21 | 0.21, 0.21 |
-| AVX-512 | 0.18, 0.20 | 0.14, in one run |
+| AVX-512 | 0.18, 0.20 | 0.14, 0.15 |
 
-The median wait grew by about 3 ms, and only two doors of 300 are that busy. **So it was removed.** Halving a spoiled batch would help with AVX2, but that belongs in the verifier.
+Their actions waited 4 ms longer, by arithmetic, and only two doors of 300 are that busy. **So it was removed.** Halving a spoiled batch would help with AVX2, but that belongs in the verifier.
 
 ## Where the rest goes
 

@@ -1,13 +1,13 @@
 package coop.tidewater.lab.bench;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.io.IOException;
 import coop.tidewater.lab.workload.Scaling;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.roster.Roster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.OptionalDouble;

@@ -1,4 +1,4 @@
-package coop.tidewater.replica.dag;
+package coop.tidewater.replica.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +15,6 @@ import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.peers.SendQueue;
-import coop.tidewater.replica.wire.CompactEvent;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.HashMap;

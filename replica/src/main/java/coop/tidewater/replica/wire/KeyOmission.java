@@ -1,4 +1,4 @@
-package coop.tidewater.replica.dag;
+package coop.tidewater.replica.wire;
 
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 
@@ -7,7 +7,6 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.KeyBook.Span;
 import coop.tidewater.protocol.event.KeylessPayload;
-import coop.tidewater.replica.wire.CompactEvent;
 
 /**
  * Which peers are pushed an event {@linkplain KeylessPayload without its keys}: those whose ledgers have reached the span that it names.
