@@ -14,6 +14,11 @@ For each of those the node made a proof that the number was used, verified its o
 
 **Left.** A quarter of the sockets' thread hashes repeats, to tell whether they are overdue. And one forgery in 200 actions spoils about half of the door's joint equations.
 
+The gain of that mend was not measured.
+
+`crashes.json`, run likewise at `8dd4379a`, gave up none of 5,605,051 actions and kept every promise, at 178 / 2,458 ms. No five seconds of its peak had under 34,000 a second.
+The killed node served 26 s after its fault had ended, the paused one 44 s, and the slowed one 15 s. Those two were the same node.
+
 ## After a stall
 
 On 300 real nodes a backlog drained at 20,000 to 62,000 a second ([780](780-three-hundred-real-nodes-again.md)). The median ledger's thread was a third busy: with 60 nodes slowed and others returning, the certificates waited for ledgers that were behind.
@@ -26,4 +31,6 @@ Simulated: `stall.json` with a partition of 8 s, 100 nodes on busy hosts, the li
 | No event over 130 ms of upload, for shorter rounds. Dropped | 10 | 1 | 44 | 120 | 110 | 80 | 114 | 86 | 11.2 |
 | As it was, with a fifth slowed | 8 | 3 | 0 | 72 | 90 | 110 | 92 | 79 | 12.8 |
 
-So it is at capacity after 3 s. Most forwarded batches are declined meanwhile, on real nodes 480 a second each. By arithmetic that takes 0.15 of a core and 1% of a link, so it was left.
+So there it is at capacity after 3 s. **At 300 busy nodes it is not.** `blip.json` had 68,000 a second from the third second after the healing to the sixth, and only then 87,000 to 103,000. It gave nothing up, at 2.5 / 10.2 s.
+
+Most forwarded batches are declined meanwhile, on real nodes 480 a second each. By arithmetic that takes 0.15 of a core and 1% of a link, so it was left.
