@@ -1,10 +1,12 @@
 package coop.tidewater.lab.liar;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.node.NodeProcess;
 import coop.tidewater.node.Tap;
 import coop.tidewater.node.api.GraphSnapshot;
 import coop.tidewater.node.api.Host;
+import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
@@ -34,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +159,16 @@ public final class LyingNode implements Tap, Insider {
             @Override
             public NodeStatus status() {
                 return real.status();
+            }
+
+            @Override
+            public ArchivePasses archivePasses() {
+                return real.archivePasses();
+            }
+
+            @Override
+            public ArchiveSource oldHistory(ArchiveSource archives, LongConsumer onRead) {
+                return real.oldHistory(archives, onRead);
             }
 
             @Override
