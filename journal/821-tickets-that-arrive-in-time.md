@@ -42,3 +42,6 @@ The price is that slow honest nodes judge less often, and liars a little more.
 
 **A test was replaced.** `HoardsTest.theOnlyHolderOfAHoardRefersItsPeersToEachOther` lost its path again ([720](720-a-simulator-that-waits-for-cores.md)). Under its seed the victim no longer built on the hoard, which went stale, so nobody needed it.
 Under seeds 2 to 8 it did, with 96 to 198 referrals. The test now runs seeds 1 to 3, and asks for referrals in every run whose hoard was built on, and for at least one such run.
+
+**It was suspected** of the 8.8 s that `hoard-for-each` took in [830](830-what-real-liars-cost.md). At `fab2edf1`, with 300 nodes, no payload, 2% of the rate and a peak of 8 s, one seed had a p99 of 5,014 with both policies and 4,882 without.
+A node took 12,600 forks and 7,300. So that run was not reproduced.
