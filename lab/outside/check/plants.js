@@ -47,7 +47,7 @@ class Doctored {
 
   misreadRows(list, falsify) {
     const read = this.any('read', ({ array, value, position }) => array === list && value.rows.length > 0 && position <= this.truth.position);
-    this.change(read, { value: { rows: falsify(read.value.rows) } });
+    this.change(read, { value: { ...read.value, rows: falsify(read.value.rows) } });
   }
 
   /** Has the first such operation that was done refused so. */
