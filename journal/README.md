@@ -333,6 +333,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [587](587-a-run-that-says-what-it-knows.md) A run that says what it knows
 - [603](603-the-gate-opened-before-the-ledger.md) A node said that it answered before its readers had the last blocks
 - [692](692-the-runs-from-outside-on-the-new-core.md) The runs from outside on the new order, state and history
+- [890](890-the-promises-that-were-left.md) The promises that 790 left unchecked, the new shortcuts, and what the rewrite of the manual lost
 - [790](790-sixteen-nodes-and-the-worst-third.md) Sixteen real nodes against the worst third, both moves, and a second reading of history's tests
 - [693](693-a-wait-for-the-upgrade-that-never-ended.md) A wait for the upgrade that never ended
 - [870](870-a-manual-instead-of-a-notebook.md) A manual instead of a notebook
