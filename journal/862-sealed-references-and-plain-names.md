@@ -53,6 +53,7 @@ Reading the code found one leak before it landed. A node puts the erasure of a p
 - Names, rows and a treasury's payments are plain, and those are most of a payday.
 - An invoice that is typed by name is sealed, and so not refused as paid, if somebody else has settled it, or the payer did over 1,000 lines ago. Its link and `claim pay` are refused as before.
   Nor does a sealed "Rent" count for a mandate that the node had not shown yet. Clients still stop that month's collection if the amounts are equal.
+  [904](904-a-sealed-reference-paid-twice.md) mends both.
 - Officers, named readers and mirrors see only that there is a reference. So does a program that reads JSON or a feed without the account's key, which is why a link's reference stays plain.
 - A key that version 1's page made cannot decrypt. Neither can a member's key read what was sent before they took up their invitation. Both need the payer to share again.
 - A new device costs a read of the whole statement and of each envelope, and 20 bytes of the account's quota for each. If that fails, the key changes all the same.

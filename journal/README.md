@@ -637,3 +637,4 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [860](860-the-mirror.md) The mirror
 - [861](861-whom-the-mirror-calls.md) Whom the mirror calls
 - [862](862-sealed-references-and-plain-names.md) Sealed references, and plain names
+- [904](904-a-sealed-reference-paid-twice.md) A sealed reference could pay twice

@@ -29,7 +29,7 @@ test("sealed and plain references", async ({ browser, network }, info) => {
       const orders = Array.from({ length: 100 }, (_, at) => order(first + at));
       await Promise.all(
         orders.map(async (each) =>
-          member.act(kind === "plain" ? each : await sealTransfer(member, each, newOpening(each.reference))),
+          member.act(kind === "plain" ? each : await sealTransfer(member, each, newOpening(each.reference), [])),
         ),
       );
     }

@@ -1,6 +1,18 @@
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { Client, Member, parseKeyFile, provePossession, SigningKey, statement } from "../src/index.ts";
+import { FolderStore } from "../src/folder-store.ts";
+import {
+  Client,
+  changeClaim,
+  LooksPaid,
+  Member,
+  monthOf,
+  Outbox,
+  parseKeyFile,
+  provePossession,
+  SigningKey,
+  statement,
+} from "../src/index.ts";
 import { test } from "./network.ts";
 import { expectUsable, Person, PHONE } from "./person.ts";
 
@@ -66,4 +78,35 @@ test("a reference is sealed, proved, passed on and erased, between the page and 
 
   await alice.check(info.outputPath("kept.receipt"));
   await expect(alice.card("Check a receipt")).toContainText("for “Clinic”");
+});
+
+test("a sealed reference gets past none of the checks against paying twice", async ({ browser, network }, info) => {
+  const [bob, carol] = [network.member("bob"), network.member("carol")];
+  for (const deed of ["bill", "forgive"] as const)
+    await carol.act(changeClaim(2n, deed, { party: 0n, name: "No. 8", amount: 9n }));
+  await bob.act(changeClaim(1n, "bill", { party: 0n, name: "No. 9", amount: 9n }));
+  await network.settle();
+  const alice = await Person.arrive(browser, network, { key: "alice" });
+  const pay = async (to: string, reference: string, said: string) => {
+    await alice.submit({ "To account": to, Credits: "9", Reference: reference }, "Review");
+    await alice.press("Pay now");
+    await expect(alice.log).toContainText(said);
+    await alice.press("Close");
+  };
+  await pay("2-92", "No. 8", "may name a rent or an invoice");
+  await pay("1-95", "Garage", "Saved: Pay 9 credits to 1-95");
+
+  await alice.unfold("Set up a monthly payment");
+  await alice.submit({ "What it is": "garage", "Who collects it": "1-95", "Each month": "40" }, "Review it");
+  await expect(alice.dialog).toContainText("9 credits was paid to them under that name");
+  await alice.press("Allow it");
+  await alice.saved();
+  await network.commons("mandate", "monthly", "Shed", "bob", "40", "--as", "alice");
+  await network.settle();
+
+  const outbox = new Outbox(bob, new FolderStore(info.outputPath("outbox")));
+  const rent = { kind: "collect", payer: 0n, recipient: 1n, amount: 40n, month: monthOf(BigInt(Date.now())) } as const;
+  await expect(outbox.act({ ...rent, name: "garage" })).rejects.toThrow(LooksPaid);
+  await outbox.act({ ...rent, name: "Shed" });
+  await expect(alice.balance).toHaveText("951 credits");
 });

@@ -106,6 +106,7 @@ export type Seal = Decoded<typeof Seal>;
 
 const FIRST_MAILBOX = 2n ** 40n;
 const MAX_ENVELOPE_BYTES = 2_048;
+export const MAX_OTHER_NAMES = 64;
 
 /** An account, as the space that holds the envelopes of its sealed references. */
 const Mailbox = mapped(
@@ -156,7 +157,10 @@ const collection = { payer: varint, name: Name, recipient: varint, amount };
 
 const WireOperation = union({
   transfer: [1, { recipient: varint, amount, reference: Reference }],
-  sealedTransfer: [130, { amount, commitment: Commitment, recipient: Mailbox, body: Envelope }],
+  sealedTransfer: [
+    130,
+    { amount, commitment: Commitment, otherNames: list(fixed(8), MAX_OTHER_NAMES), recipient: Mailbox, body: Envelope },
+  ],
   shareReferences: [131, { account: Mailbox, body: PostBody }],
   enrol: [2, { newKey: NewKey }],
   offerAccount: [80, { newKey: NewKey, lifeSeconds: invitationLife, account: optional(varint) }],
@@ -368,6 +372,7 @@ const CLAIM_VERDICTS = [
   "too many claims",
   "in debt",
   "account closed",
+  "unseen name",
 ] as const;
 const POLL_AND_RECORD_VERDICTS = [
   "no such roll",

@@ -35,9 +35,11 @@ const Party = mapped<bigint, bigint | undefined>(
 export const ClaimKey = record({ party: Party, mark: fixed(8), slot: KeyNumber });
 export type ClaimKey = Decoded<typeof ClaimKey>;
 
+export const markOf = (name: string) => hash(text.encode(foldName(name))).slice(0, 8);
+
 export const claimKey = (party: bigint | undefined, name: string, slot = INVOICE): ClaimKey => ({
   party,
-  mark: hash(text.encode(foldName(name))).slice(0, 8),
+  mark: markOf(name),
   slot,
 });
 

@@ -113,7 +113,7 @@ export {
   type Ruling,
 } from "./receipts.ts";
 export { ABSENT, type Fee, type RecordWrite } from "./records.ts";
-export { ReferenceReader, type Unsealed } from "./reference-reader.ts";
+export { mayBeCalled, ReferenceReader, type Unsealed } from "./reference-reader.ts";
 export { handOverReferences, hasPublicName, shareReferences } from "./references.ts";
 export {
   type Invited,

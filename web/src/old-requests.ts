@@ -3,8 +3,8 @@ import type { Operation } from "./actions.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import type { Line } from "./lines.ts";
-import { isSameName } from "./payment-name.ts";
 import { queries } from "./queries.ts";
+import { mayBeCalled, ReferenceReader } from "./reference-reader.ts";
 import { rowsBefore } from "./statement.ts";
 
 /** For a requester's clock, and for a transfer that was on its way at the move. */
@@ -26,7 +26,9 @@ export async function paymentOfOldRequest(
     for (const { line } of rows) {
       if (line.time < from) return undefined;
       const hasTheTerms = line.counterparty === BigInt(recipient) && line.amount === BigInt(amount);
-      if (line.flow === "paid" && hasTheTerms && isSameName(line.reference, reference)) return line;
+      if (line.flow !== "paid" || !hasTheTerms) continue;
+      const textOf = await new ReferenceReader(client, payer, trying).textsOf([line]);
+      if (mayBeCalled(textOf(line), reference)) return line;
     }
   }
   return undefined;

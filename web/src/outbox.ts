@@ -6,7 +6,7 @@ import { paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
-import { hasPublicName, sealTransfer } from "./references.ts";
+import { otherNamesOf, sealTransfer } from "./references.ts";
 import { type LooksPaid, RentWatch } from "./rent-by-hand.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import { fateOf } from "./statement.ts";
@@ -214,10 +214,11 @@ export class Outbox {
 
   async #sealedUnlessAName(operation: Operation): Promise<Operation> {
     if (operation.kind !== "transfer" || !operation.reference) return operation;
-    if (await hasPublicName(this.member, operation, this.options)) return operation;
+    const otherNames = await otherNamesOf(this.member, operation, this.options);
+    if (!otherNames) return operation;
     const opening = newOpening(operation.reference);
     await this.#receipts.keepOpening(opening);
-    return sealTransfer(this.member, operation, opening, this.options);
+    return sealTransfer(this.member, operation, opening, otherNames, this.options);
   }
 
   async #requireNew(operation: Operation, after: Paid | undefined): Promise<void> {

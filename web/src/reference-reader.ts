@@ -3,6 +3,7 @@ import { pairOfDevice } from "./closed/hpke.ts";
 import type { Trying } from "./failover.ts";
 import { changeOf, type Line } from "./lines.ts";
 import { Opening, opens, sealedReferenceIn } from "./opening.ts";
+import { isSameName } from "./payment-name.ts";
 import { queries } from "./queries.ts";
 import { contentsOf, contextOf, type OpeningDevice, Secret, secretOf } from "./reference-envelope.ts";
 import { isDenial } from "./setback.ts";
@@ -20,6 +21,14 @@ const MAX_SHARES_READ = 256;
 export type Unsealed =
   | { readonly state: "open"; readonly post: bigint; readonly secret: Uint8Array; readonly opening: Opening }
   | { readonly state: "erased" | "locked" | "unavailable" };
+
+/** A line's reference, or nothing if that is sealed and has not been opened. */
+export type TextOf = (line: Line) => string | undefined;
+
+export const plainTextOf: TextOf = ({ reference }) => (sealedReferenceIn(reference) ? undefined : reference);
+
+/** For checks against paying twice, so a reference that does not open may be called anything. */
+export const mayBeCalled = (text: string | undefined, name: string) => text === undefined || isSameName(text, name);
 
 /** Opens one account's sealed references, with the keys that the client reads as for it. */
 export class ReferenceReader {
@@ -53,6 +62,14 @@ export class ReferenceReader {
       );
     }
     return found;
+  }
+
+  async textsOf(lines: readonly Line[]): Promise<TextOf> {
+    const all = await this.open(lines);
+    return (line) => {
+      const found = all.get(line.position);
+      return found?.state === "open" ? found.opening.text : plainTextOf(line);
+    };
   }
 
   async #unseal(sealed: { line: Line; post: bigint; commitment: Uint8Array }, envelope: Uint8Array): Promise<Unsealed> {

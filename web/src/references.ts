@@ -1,15 +1,17 @@
 /** Sealing a transfer's reference, and passing old ones on. An `Outbox` seals by itself, and `statement` opens. */
 import { accessOf } from "./access.ts";
-import { type Operation, salted } from "./actions.ts";
+import { MAX_OTHER_NAMES, type Operation, salted } from "./actions.ts";
+import { markOf } from "./claims.ts";
 import type { Client } from "./client.ts";
 import { Dues } from "./dues.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
-import { commitmentOf, MAX_OPENING_BYTES, Opening } from "./opening.ts";
-import { isSameName } from "./payment-name.ts";
+import { commitmentOf, MAX_OPENING_BYTES, Opening, sealedReferenceIn } from "./opening.ts";
+import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { contextOf, sealEnvelope } from "./reference-envelope.ts";
 import { ReferenceReader, SECRETS_PER_SHARE, SharedSecrets, type Unsealed } from "./reference-reader.ts";
+import { monthliesOf } from "./rent-by-hand.ts";
 import type { Account } from "./state.ts";
 import { rowsBefore } from "./statement.ts";
 import { MAX_VARINT } from "./wire.ts";
@@ -23,53 +25,56 @@ const newest = async <T>(client: Client, query: Query<T>, trying: Trying) =>
   (await client.readNewest([query], trying))[0] as Reading<T>;
 
 /**
- * Whether its reference is on the ledger already, as a name between these two. It must then stay plain, since the ledger counts a
- * payment for a rent or an invoice only by that. A network of version 1 can seal nothing.
+ * The marks of the names between these two, for a sealed transfer. Any that this misses only make the ledger refuse that. Nothing if the
+ * reference is one of them: it must then stay plain, since the ledger counts a payment for a rent or an invoice only by that. A network
+ * of version 1 can seal nothing.
  */
-export async function hasPublicName(
+export async function otherNamesOf(
   { client, account }: Member,
   transfer: Transfer,
   trying: Trying = {},
-): Promise<boolean> {
+): Promise<Uint8Array[] | undefined> {
   const recipient = BigInt(transfer.recipient);
-  const isMeant = ({ name }: { name: string }) => isSameName(name, transfer.reference ?? "");
   const { value: own, time } = await newest(client, queries.account(account), trying);
-  if (!own || client.verifier.roster(client.verifier.epochId.number).version === 1n) return true;
-  if (
-    accessOf(own, time).mandates.some(
-      (rent) => rent.kind === "monthly" && rent.recipient === recipient && isMeant(rent),
-    )
-  )
-    return true;
+  if (!own || client.verifier.roster(client.verifier.epochId.number).version === 1n) return undefined;
+  const names = monthliesOf(own, time).flatMap((rent) => (rent.recipient === recipient ? rent.name : []));
   const dues = new Dues(client, account, { party: recipient, read: (query) => newest(client, query, trying) });
   // In this order, an invoice that is accepted meanwhile is in one of the lists.
-  if (own.tree && [...(await dues.offered()), ...(await dues.owedBy())].some(isMeant)) return true;
+  if (own.tree) for (const { name } of [...(await dues.offered()), ...(await dues.owedBy())]) names.push(name);
   try {
     let searched = 0;
     for await (const rows of rowsBefore(client, account, own, { ...trying, count: BigInt(SEARCHED_LINES) })) {
-      const paid = rows.filter(({ line }) => line.flow === "paid" && line.counterparty === recipient);
-      if (paid.some(({ line }) => isMeant({ name: line.reference }))) return true;
+      for (const { flow, counterparty, reference } of rows.map(({ line }) => line))
+        if (flow === "paid" && counterparty === recipient && reference && !sealedReferenceIn(reference))
+          names.push(reference);
       searched += rows.length;
       if (searched >= SEARCHED_LINES) break;
     }
   } catch {
     // Old lines that no node gives must not stop a payment.
   }
-  return false;
+  const byFolded = new Map(names.map((name) => [foldName(name), name]));
+  if (byFolded.has(foldName(transfer.reference ?? ""))) return undefined;
+  return [...byFolded.values()].slice(0, MAX_OTHER_NAMES).map(markOf);
 }
+
+/** Whether an `Outbox` would leave its reference plain. */
+export const hasPublicName = async (member: Member, transfer: Transfer, trying: Trying = {}) =>
+  (await otherNamesOf(member, transfer, trying)) === undefined;
 
 /** For the present devices of both parties. */
 export async function sealTransfer(
   member: Member,
   { recipient, amount }: Transfer,
   opening: Opening,
+  otherNames: readonly Uint8Array[],
   trying: Trying = {},
 ): Promise<Operation> {
   const devices = await devicesOf(member.client, [member.account, recipient], trying);
   const padded = new Uint8Array(MAX_OPENING_BYTES);
   padded.set(Opening.encode(opening));
   const body = await envelopeFor(member, recipient, devices, padded);
-  return { kind: "sealedTransfer", amount, commitment: commitmentOf(opening), recipient, body };
+  return { kind: "sealedTransfer", amount, commitment: commitmentOf(opening), otherNames, recipient, body };
 }
 
 /** With the key that a pending recovery would give an account to. */

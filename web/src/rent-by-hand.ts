@@ -10,6 +10,7 @@ import { entriesOf } from "./lists.ts";
 import type { Member } from "./member.ts";
 import { isSameName } from "./payment-name.ts";
 import { queries } from "./queries.ts";
+import { mayBeCalled, plainTextOf, ReferenceReader } from "./reference-reader.ts";
 import { sorts } from "./sorts.ts";
 import type { Account } from "./state.ts";
 import { rowsBefore } from "./statement.ts";
@@ -76,6 +77,7 @@ export function lookalikeOf(
   lines: readonly Line[],
   side: "paid" | "received",
   verifier: Verifier,
+  textOf = plainTextOf,
 ): Line | undefined {
   if (lines.length === 0) return undefined;
   const [from, start] = [earliestFor(month), startOfMonth(month)];
@@ -99,7 +101,7 @@ export function lookalikeOf(
       line.counterparty === (side === "paid" ? mandate.recipient : payer) &&
       line.flow === side &&
       line.time >= from &&
-      resembles(mandate, line) &&
+      (line.amount === mandate.amount || mayBeCalled(textOf(line), mandate.name)) &&
       !isExplained(line),
   );
 }
@@ -141,6 +143,10 @@ export class RentWatch {
           value.map((rent) => ({ ...rent, recipient: account })),
         );
     }
+    const parties = new Set(all.flatMap(({ payer, recipient }) => [whole(payer), whole(recipient)]));
+    const textOf = await new ReferenceReader(client, account, this.trying).textsOf(
+      [...parties].flatMap((party) => byParty.get(party) ?? []),
+    );
     const doubts = new Map<Collection, LooksPaid>();
     for (const rent of all) {
       const [payer, month, isOwn] = [whole(rent.payer), monthFor(rent), whole(rent.payer) === account];
@@ -150,7 +156,8 @@ export class RentWatch {
       const terms = rents.find(({ name, nextMonth }) => isSameName(name, rent.name) && nextMonth !== month + 1n);
       const mandate = terms && { ...terms, amount: whole(rent.amount) };
       const line =
-        mandate && lookalikeOf({ payer, mandate, month }, rents, lines, isOwn ? "paid" : "received", client.verifier);
+        mandate &&
+        lookalikeOf({ payer, mandate, month }, rents, lines, isOwn ? "paid" : "received", client.verifier, textOf);
       if (line) doubts.set(rent, new LooksPaid(line));
     }
     return doubts;

@@ -11,6 +11,7 @@ import {
   genesisHeader,
   type Header,
 } from "../src/blocks.ts";
+import { markOf } from "../src/claims.ts";
 import { LineChain, LinePage, pageOf, walkPage } from "../src/lines.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
 import { commitmentOf } from "../src/opening.ts";
@@ -163,6 +164,7 @@ async function actions() {
       kind: "sealedTransfer",
       amount: 25n,
       commitment: commitmentOf({ salt: envelope.salt, text: "Clinic" }),
+      otherNames: [markOf("Rent")],
       recipient: 9n,
       body: envelope,
     },

@@ -1,14 +1,15 @@
 // Invoices, months of rent and refunds, as docs/MEMBERS.md and docs/PROTOCOL.md, "Claims", give them.
-import { fromHex, sha256 } from '../protocol/encoding.js';
+import { fromHex, sha256, text } from '../protocol/encoding.js';
 import { folded, openMonths } from './names.js';
 
-export const CLAIM_VERDICTS = { 100: 'no such claim', 101: 'claim exists', 102: 'beyond claim', 103: 'too many claims' };
+export const CLAIM_VERDICTS = { 100: 'no such claim', 101: 'claim exists', 102: 'beyond claim', 103: 'too many claims', 106: 'unseen name' };
 const [INVOICE, REFUND, FIRST_MONTH] = [0, 1, 2];
 const [OFFERED, ACCEPTED, DECLINED] = [0, 1, 2];
 const DAY_MILLIS = 86_400_000;
 
 export const leftOf = ({ amount, paid, forgiven }) => amount - paid - forgiven;
 export const codeIn = (made) => made >= 2 ** 52 && { debtor: (made % 2 ** 32) - 1, secret: Math.floor(made / 2 ** 32) % 2 ** 20 };
+export const markOfName = (name) => sha256(text(folded(name))).slice(0, 16);
 const isOpen = (claim) => leftOf(claim) > 0 && claim.consent !== DECLINED;
 const nameOf = ({ creditor, debtor, name }) => [creditor, debtor, folded(name)].join();
 
@@ -46,6 +47,13 @@ export class Claims {
     const [owed, hasMandate] = [this.#payable(named, time), this.#mandateOf(named) !== undefined];
     const isPaid = owed.length === 0 && (hasMandate ? isRentPaid : [...this.#slots(named).values()].some(({ consent }) => consent !== DECLINED));
     return this.#paying(owed, amount, isPaid);
+  }
+
+  /** Whether the two have a claim that a sealed transfer with those marks does not rule out. */
+  hasBesides(creditor, debtor, marks) {
+    const all = [...this.#written.values()].flatMap((slots) => [...slots.values()]).filter((claim) => claim.creditor === creditor && claim.debtor === debtor);
+    const open = all.filter(isOpen).length;
+    return Math.max(open, all.length - open) > 64 || all.some(({ name, consent }) => consent !== DECLINED && !marks.includes(markOfName(name)));
   }
 
   left(named, time) {

@@ -7,6 +7,7 @@ import { openMonths } from './names.js';
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
 const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
+const UNSEEN_NAME = 106;
 const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT] = [83, 84, 85, 86, 87, 88, 89, 90, 91];
 const [NOT_IN_SPACE, NO_MANDATE, APPROVED, VERSION_DIFFERS, NOT_THE_OWNER] = [8, 54, 70, 92, 93];
 
@@ -181,6 +182,7 @@ const plants = {
     'a member leaves a debt behind': (record) => record.overrule('depart', IN_DEBT),
     'an account leaves without having asked to': (record) => record.overrule('depart', NO_MANDATE),
     'a sealed transfer is refused for no reason': (record) => record.refuse('sealedTransfer', 4),
+    'a sealed transfer passes by a name': (record) => record.overrule('sealedTransfer', UNSEEN_NAME),
     'a closed account is paid': (record) => record.overrule('transfer', ACCOUNT_CLOSED),
     'a fixed roll gets another voter': (record) => record.overrule('drawRoll', NO_SUCH_ROLL),
     'a ballot counts for no poll': (record) => record.overrule('castBallot', NO_SUCH_POLL),

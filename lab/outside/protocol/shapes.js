@@ -141,7 +141,7 @@ const operation = (r) =>
     110: () => ({ kind: 'setCreditLimit', account: r.varint(), limit: r.varint() }),
     111: () => ({ kind: 'offerWithBalance', key: r.hex(), possession: r.hex(64), lifeSeconds: r.varint(), balance: r.varint() - r.varint(), limit: r.varint(), reference: r.text() }),
     81: () => ({ kind: 'createClosedSpace', name: r.text(), showsPast: r.flag() }),
-    130: () => ({ kind: 'sealedTransfer', amount: r.varint(), commitment: r.hex(20), recipient: r.varint() - FIRST_MAILBOX, textBytes: r.varint(), bodyHash: postBodyHash(r) }),
+    130: () => ({ kind: 'sealedTransfer', amount: r.varint(), commitment: r.hex(20), otherNames: r.list(() => r.hex(8)), recipient: r.varint() - FIRST_MAILBOX, textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     131: () => ({ kind: 'shareReferences', addressee: r.varint() - FIRST_MAILBOX, textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     82: () => ({ kind: 'post', purpose: r.octet(), turn: r.varint(), space: r.varint(), textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),

@@ -1,4 +1,5 @@
 // A seller and two customers, who bill, pay, collect, forgive and refund all at once, so the order decides.
+import { markOfName } from '../check/claims.js';
 import { monthOf } from '../check/names.js';
 import { batchesOf, motions, operations } from '../protocol/actions.js';
 
@@ -34,9 +35,11 @@ export class Market {
     const { claims } = await this.#courier.read('claims', seller.account);
     const secretOf = (name) => Number(claims.find((claim) => claim.includes(name))?.split(',').at(-1) ?? 0);
     const paying = (member, amount, name, debtor = buyer.account, secret = secretOf(name)) => [member, operations.payRequest(seller.account, amount, name, 2 ** 52 + secret * 2 ** 32 + debtor + 1)];
+    const sealing = (...names) => [buyer, operations.sealedTransfer(seller.account, 1, Buffer.alloc(234), names.map(markOfName))];
     const collecting = (amount) => [seller, operations.collectMonth(buyer.account, 'stall', seller.account, amount, month)];
     await race([
       paying(buyer, 4, 'No. 2'), paying(friend, 4, 'No. 2'), paying(friend, 1, 'No. 2', buyer.account, 0), answering('accept', 'No. 3'), answering('decline', 'No. 3'),
+      sealing('No. 1', 'No. 2', 'No. 3'), sealing('Stall', 'No. 1', 'No. 3'),
       ...(this.#hasFlooded ? [] : Array.from({ length: MAX_OFFERS + 1 }, (_, count) => selling('bill', `Junk ${count}`, 1, 0, friend.account))),
     ]);
     this.#hasFlooded = true;
@@ -55,5 +58,6 @@ export class Market {
       await race([0, 1, 2].flatMap(() => this.#random.pick(deeds)));
       await Promise.all([['claims', seller], ['debts', buyer], ['offers', buyer], ['debts', seller], ['accounts', buyer]].map(([list, { account }]) => this.#courier.read(list, account)));
     }
+    await race([sealing('No. 1', 'No. 2'), sealing('Stall', 'No. 1', 'No. 2', 'No. 3')]);
   }
 }

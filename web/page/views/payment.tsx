@@ -70,7 +70,7 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
     !isJustThisMonth && (owed.length > 0 || claimCodeIn(terms.made))
       ? await planClaim(own, payee.account, terms, owed)
       : rent
-        ? planRent(session, rent, rents, lines ?? [])
+        ? await planRent(session, rent, rents, lines ?? [])
         : await planTransfer(own, payee.account, terms, rents, lines ?? []);
   if (amount > spendable(own.record))
     throw new RangeError(
@@ -169,7 +169,12 @@ async function planClaim(
   };
 }
 
-function planRent({ connection }: Session, rent: Rent, all: readonly Rent[], lines: readonly Line[]): Plan {
+async function planRent(
+  { connection, references }: Session,
+  rent: Rent,
+  all: readonly Rent[],
+  lines: readonly Line[],
+): Promise<Plan> {
   const { name, held, nextMonth } = rent.mandate;
   const what = `“${name}” for ${monthWords(rent.month)}`;
   if (rent.isPaid) throw new RangeError(`${what} is paid already. A further payment needs another reference.`);
@@ -177,12 +182,14 @@ function planRent({ connection }: Session, rent: Rent, all: readonly Rent[], lin
     throw new RangeError(`This would count as “${name}” for ${monthWords(nextMonth)}. Give it another reference.`);
   }
   if (held) throw new RangeError(`Confirm or stop “${name}” first, under Monthly payments.`);
+  await references.open(lines.filter(({ counterparty }) => counterparty === rent.mandate.recipient));
   const line = lookalikeOf(
     rent,
     all.map(({ mandate }) => mandate),
     lines,
     "paid",
     connection.client.verifier,
+    (each) => references.textOf(each),
   );
   return {
     operation: collectionOf(rent, connection),

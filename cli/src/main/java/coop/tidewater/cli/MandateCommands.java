@@ -6,6 +6,7 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Reading;
+import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.Statement;
 import coop.tidewater.client.Version1Forms;
 import coop.tidewater.protocol.access.Access;
@@ -13,7 +14,6 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
@@ -82,13 +82,14 @@ final class MandateCommands {
                             + Words.harmless(name) + "\" already");
         } else if (!voting.acting().isBesideRent()
                 && Statement.of(session.client(), payer, Statement.Period.of(month), present)
-                        .entries()
+                        .unopenedEntries()
                         .map(Statement.Entry::line)
                         .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
                                 && line.counterparty() == payee
-                                && PaymentName.same(line.reference(), name))) {
+                                && new SealedReferences(session.client(), payer).mayBeCalled(line, name))) {
             throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
-                    + Words.harmless(name) + "\" in " + month + " already. If that was this month's, add --from "
+                    + Words.harmless(name) + "\" in " + month
+                    + " already, or for something that this key cannot read. If that was this month's, add --from "
                     + month.plusMonths(1)
                     + ". If it was for an earlier one, add --beside-rent");
         }

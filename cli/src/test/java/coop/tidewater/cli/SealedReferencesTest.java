@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.lab.disk.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -43,6 +44,7 @@ class SealedReferencesTest {
                     .doesNotContain("Oncologist");
             assertThat(on("carol", "verify @1.receipt")).contains("Oncologist");
             leavesNamesPlainAndSaysSo();
+            paysNothingTwice();
         }
         try (Stream<Path> files = Files.walk(folder.resolve("net"))) {
             assertThat(files.filter(Files::isRegularFile)
@@ -106,6 +108,34 @@ class SealedReferencesTest {
         on("alice", "pay 2-92 3 --reference Order9 --public --as alice");
         on("alice", "pay 2-92 4 --reference sealed:0:" + "0".repeat(40) + " --public --as alice");
         assertThat(on("carol", "statement 2-92")).contains(",Order9,", ",(sealed),", ",Other,");
+    }
+
+    private void paysNothingTwice() throws IOException {
+        // None of Alice's lists or lines shows this name.
+        on("found", "claim invoice 0-98 No.8 20 --as found");
+        on("found", "claim forgive 0-98 No.8 --as found");
+        String settled = "pay 1-95 20 --reference No.8 --as alice" + atOneNode();
+        assertThat(terminal.fails("alice", settled)).contains("NOT done", "--public");
+        assertThat(terminal.fails("alice", settled + " --public")).contains("paid already");
+        assertThat(on("alice", "pay 2-92 2 --reference Plumber --as alice")).contains("with a sealed reference: done.");
+
+        on("carol", "pay 0-98 30 --reference Garage --as carol");
+        String grant = "mandate monthly Garage 0-98 40 --as carol";
+        assertThat(terminal.fails("carol", grant + atOneNode())).contains("has been paid for");
+        on("carol", grant + " --beside-rent");
+        on("carol", "mandate monthly Shed 0-98 9 --as carol");
+        assertThat(terminal.fails("alice", "mandate collect --new --as alice" + atOneNode()))
+                .contains("--beside-rent");
+        assertThat(on("carol", "claim list 2-92")).contains("Garage").doesNotContain("Shed");
+
+        String unsent = "pay 1-95 11 --reference Later --as carol";
+        Files.writeString(network.folder.resolve("later.action"), on("carol", unsent + " --sign-only"));
+        Folders.delete(network.folder.resolve("carol"));
+        String deadNode = " --timeout 1 --node " + Terminal.freePorts(1).api().getFirst();
+        terminal.fails(folderOf("carol"), "send @later.action" + deadNode);
+        assertThat(terminal.fails("carol", unsent + atOneNode())).contains("signed the same");
+        on("carol", "send @later.action");
+        assertThat(on("carol", "statement 2-92")).containsOnlyOnce(",Later,");
     }
 
     private String on(String device, String line) throws IOException {

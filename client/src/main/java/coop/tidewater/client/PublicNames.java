@@ -1,12 +1,16 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.action.SealedReference;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Tells the references that must not be sealed: the ledger counts a payment for a rent or an invoice only by its plain name. It blocks. */
 public final class PublicNames {
@@ -15,35 +19,50 @@ public final class PublicNames {
 
     private PublicNames() {}
 
-    /** Whether that text is on the ledger already, as a name between these two. A network of version 1 can seal nothing. */
-    public static boolean has(LedgerClient client, long payer, long recipient, String reference) {
+    /**
+     * The {@link SealedTransfer#otherNames} for that reference. Any that this misses only make the ledger refuse the transfer.
+     *
+     * @return empty if the text is on the ledger already, as a name between these two, or if the network is of version 1
+     */
+    public static Optional<List<Long>> besides(LedgerClient client, long payer, long recipient, String reference) {
         Reading<Account> reading = client.readNewest(new Query.OfAccount(payer)).join();
-        Account own = reading.value().orElseThrow();
-        Predicate<String> isMeant = name -> PaymentName.same(name, reference);
-        return Version1Forms.isInVersion1(client.verifier())
-                || own.accessAt(reading.block().timeMillis())
-                        .monthlies()
-                        .anyMatch(rent -> rent.recipient() == recipient && isMeant.test(rent.name()))
-                || (own.tree().isPresent()
-                        && isOwed(Dues.ofAnyAge(client, payer).with(recipient), isMeant))
-                || wasPaid(client, payer, recipient, isMeant);
-    }
-
-    /** In this order, an invoice that is accepted meanwhile is in one of the lists. Asking for the name's hash would let a node guess it. */
-    private static boolean isOwed(Dues dues, Predicate<String> isMeant) {
-        return Stream.of(dues.offered(), dues.owedBy())
-                .flatMap(List::stream)
-                .anyMatch(due -> isMeant.test(due.claim().name()));
-    }
-
-    private static boolean wasPaid(LedgerClient client, long payer, long recipient, Predicate<String> isMeant) {
-        try {
-            return Statement.unopened(client, payer)
-                    .limit(SEARCHED_LINES)
-                    .anyMatch(line ->
-                            line.change() < 0 && line.counterparty() == recipient && isMeant.test(line.reference()));
-        } catch (CompletionException _) {
-            return false; // Old lines that no node gives must not stop a payment.
+        if (Version1Forms.isInVersion1(client.verifier())) {
+            return Optional.empty();
         }
+        List<Long> marks = namesOf(client, payer, reading, recipient).stream()
+                .map(ClaimKey::markOf)
+                .distinct()
+                .toList();
+        return marks.contains(ClaimKey.markOf(reference))
+                ? Optional.empty()
+                : Optional.of(marks.stream().limit(SealedTransfer.MAX_NAMES).toList());
+    }
+
+    /** It reads them all, since asking for one name's hash would let a node guess it. */
+    private static List<String> namesOf(LedgerClient client, long payer, Reading<Account> reading, long recipient) {
+        Account own = reading.value().orElseThrow();
+        var names = new ArrayList<String>();
+        own.accessAt(reading.block().timeMillis())
+                .monthlies()
+                .filter(rent -> rent.recipient() == recipient)
+                .map(Mandate.Monthly::name)
+                .forEach(names::add);
+        if (own.tree().isPresent()) {
+            // In this order, an invoice that is accepted meanwhile is in one of the lists.
+            Dues dues = Dues.ofAnyAge(client, payer).with(recipient);
+            dues.offered().forEach(due -> names.add(due.claim().name()));
+            dues.owedBy().forEach(due -> names.add(due.claim().name()));
+        }
+        try {
+            Statement.unopened(client, payer)
+                    .limit(SEARCHED_LINES)
+                    .filter(line -> line.change() < 0 && line.counterparty() == recipient)
+                    .map(StatementLine::reference)
+                    .filter(name -> !name.isEmpty() && SealedReference.in(name).isEmpty())
+                    .forEach(names::add);
+        } catch (CompletionException _) {
+            // Old lines that no node gives must not stop a payment.
+        }
+        return names;
     }
 }

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
@@ -19,7 +20,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds a payment that looks like a month's rent, but that the ledger does not count as that. The rent would then be paid twice. */
 public final class RentByHand {
@@ -30,6 +33,10 @@ public final class RentByHand {
     private final long account;
     private final long firstMonth;
     private final Map<Long, List<StatementLine>> linesByCounterparty = new HashMap<>();
+
+    /** By position, the sealed references that have been opened. */
+    private final Map<Long, String> openedTexts = new HashMap<>();
+
     private long readMillis;
     private long readPosition;
 
@@ -48,21 +55,49 @@ public final class RentByHand {
     /** A payment between the two that has the rent's amount or name, and that the ledger has not counted. It goes by the lines that are {@linkplain #readNewLines read}. */
     public synchronized Optional<StatementLine> lookalikeOf(
             Operation.Collect rent, long month, Supplier<List<Tenancy>> rentsBetween) {
-        boolean isPayer = account == rent.payer();
-        List<StatementLine> alike =
-                linesByCounterparty.getOrDefault(isPayer ? rent.recipient() : rent.payer(), List.of()).stream()
-                        .filter(line ->
-                                line.flow() == (isPayer ? StatementLine.Flow.PAID : StatementLine.Flow.RECEIVED))
-                        .filter(line -> line.timeMillis() >= startMillisOf(month) - IN_ADVANCE.toMillis())
-                        .filter(line ->
-                                line.amount() == rent.amount() || PaymentName.same(line.reference(), rent.name()))
-                        .toList();
+        List<StatementLine> alike = paymentsLike(rent)
+                .filter(line -> line.timeMillis() >= startMillisOf(month) - IN_ADVANCE.toMillis())
+                .filter(line -> line.amount() == rent.amount() || mayBeCalled(line, rent.name()))
+                .toList();
         List<Tenancy> rents = alike.isEmpty() ? List.of() : rentsBetween.get();
         return alike.stream()
                 .filter(line -> rents.stream()
                         .noneMatch(other -> PaymentName.same(other.name(), line.reference())
                                 && (!PaymentName.same(other.name(), rent.name()) || isCounted(line, other, month))))
                 .findFirst();
+    }
+
+    private Stream<StatementLine> paymentsLike(Operation.Collect rent) {
+        boolean isPayer = account == rent.payer();
+        return linesByCounterparty.getOrDefault(isPayer ? rent.recipient() : rent.payer(), List.of()).stream()
+                .filter(line -> line.flow() == (isPayer ? StatementLine.Flow.PAID : StatementLine.Flow.RECEIVED));
+    }
+
+    /** A sealed one that did not open may be called anything. */
+    private boolean mayBeCalled(StatementLine line, String name) {
+        return isUnopened(line) || PaymentName.same(openedTexts.getOrDefault(line.position(), line.reference()), name);
+    }
+
+    private boolean isUnopened(StatementLine line) {
+        return SealedReference.in(line.reference()).isPresent() && !openedTexts.containsKey(line.position());
+    }
+
+    /** Opens the sealed references between those parties, many at a time. */
+    public synchronized void openReferencesFor(List<Operation.Collect> rents) {
+        List<StatementLine> sealed = rents.stream()
+                .flatMap(this::paymentsLike)
+                .filter(this::isUnopened)
+                .distinct()
+                .toList();
+        if (sealed.isEmpty()) {
+            return;
+        }
+        var references = new SealedReferences(client, account);
+        sealed.stream()
+                .gather(Gatherers.mapConcurrent(
+                        SealedReferences.READS_AT_ONCE, line -> Map.entry(line.position(), references.open(line))))
+                .forEach(found ->
+                        found.getValue().ifPresent(opening -> openedTexts.put(found.getKey(), opening.text())));
     }
 
     /** Whatever bears a rent's name goes to it, once it has begun. Version 1 counted only collections. */

@@ -3,6 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
@@ -61,8 +62,12 @@ public final class SealedReferences {
         client.readingKeys().of(account).forEach(key -> devices.put(key.publicKey(), Hpke.KeyPair.of(key)));
     }
 
-    /** For the present devices of both parties. */
-    public SealedTransfer seal(long recipient, long amount, Opening opening) {
+    /**
+     * For the present devices of both parties.
+     *
+     * @param otherNames from {@link PublicNames#besides}
+     */
+    public SealedTransfer seal(long recipient, long amount, Opening opening, List<Long> otherNames) {
         List<CompletableFuture<List<PublicKey>>> parties = List.of(devicesOf(account), devicesOf(recipient));
         var plain = new Encoder();
         opening.encode(plain);
@@ -71,6 +76,7 @@ public final class SealedReferences {
         return new SealedTransfer(
                 amount,
                 opening.commitment(),
+                otherNames,
                 envelopeFor(recipient, readers, Arrays.copyOf(plain.toBytes(), PADDED_BYTES)));
     }
 
@@ -113,6 +119,25 @@ public final class SealedReferences {
                 .flatMap(party -> new SealedReferences(client, party)
                         .open(StatementLine.of(party, leaf, receipt.position(), 0)).stream())
                 .findFirst();
+    }
+
+    /** From the envelope of a transfer that this account has signed, and need not have sent. It asks no node. */
+    public Optional<Opening> openOwn(SealedTransfer sealed) {
+        Hash context = contextOf(account, sealed.recipient());
+        byte[] body = sealed.post().body();
+        return ReferenceEnvelope.of(Arrays.copyOfRange(body, Math.min(Post.SALT_BYTES, body.length), body.length))
+                .flatMap(envelope -> ownSecretOf(envelope, context).flatMap(secret -> envelope.open(context, secret)))
+                .flatMap(plain -> ReferenceEnvelope.parse(plain, Opening::decode))
+                .filter(opening -> opening.commitment().equals(sealed.commitment()));
+    }
+
+    /** For checks against paying twice, so one that does not open may be called anything. */
+    public boolean mayBeCalled(StatementLine line, String name) {
+        return SealedReference.in(line.reference()).isEmpty()
+                ? PaymentName.same(line.reference(), name)
+                : open(line)
+                        .map(opening -> PaymentName.same(opening.text(), name))
+                        .orElse(true);
     }
 
     private Optional<Unsealed> unseal(StatementLine line) {

@@ -2,7 +2,6 @@ package coop.tidewater.client;
 
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.proof.Lineage;
@@ -45,7 +44,7 @@ public final class Version1Forms {
                 .filter(line -> line.flow() == StatementLine.Flow.PAID
                         && line.counterparty() == request.recipient()
                         && line.amount() == request.amount()
-                        && PaymentName.same(line.reference(), request.reference()))
+                        && new SealedReferences(client, payer).mayBeCalled(line, request.reference()))
                 .findFirst();
     }
 

@@ -257,6 +257,7 @@ class SharedVectorsTest {
                 new SealedTransfer(
                         25,
                         new Opening(new byte[16], "Clinic").commitment(),
+                        List.of(ClaimKey.markOf("Rent")),
                         ((ShareReferences) operationCalled("shareReferences")).post());
             case "shareReferences" -> new ShareReferences(Operation.Publish.unsalted(Post.mailboxOf(9), new byte[40]));
             case "invite" -> new Operation.Invite(2, 9);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
@@ -12,13 +14,20 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.tree.Sorts;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SealedTransfersTest {
@@ -43,6 +52,50 @@ class SealedTransfersTest {
             assertThat(read(new Query.OfPost(post++)).isErased()).isTrue();
         }
         assertThat(read(new Query.OfAccount(PAYEE)).balance()).isEqualTo(Town.BALANCE + 10);
+    }
+
+    @Test
+    void aRentThatItsSignerHasNotSeenStopsIt() {
+        var rent = new Mandate.Monthly(
+                Town.keyOf(PAYER).publicKey(), "Flat 1", PAYEE, 10, Months.at(town.nowMillis(), ZoneOffset.UTC));
+        assertThat(perform(PAYER, new Operation.Vote(PAYER, new Motion.Grant(rent))))
+                .isEqualTo(Verdict.DONE);
+        assertThat(perform(PAYER, sealed(PAYEE, 5, "Flat 2"))).isEqualTo(Verdict.UNSEEN_NAME);
+        assertThat(perform(PAYER, sealed(PAYEE, 5, "Flat 2", "flat1"))).isEqualTo(Verdict.DONE);
+        assertThat(perform(PAYER, sealed(5, 5))).isEqualTo(Verdict.DONE);
+    }
+
+    @Test
+    void soDoesAnInvoiceOrARefundWhetherOpenOrSettled() {
+        change(PAYEE, ClaimChange.bill(PAYER, "Junk", 10, 0));
+        change(PAYER, ClaimChange.decline(PAYEE, "Junk", 10));
+        Stream.of(5L, ClaimKey.ANYBODY).forEach(other -> change(PAYEE, ClaimChange.bill(other, "Theirs", 10, 0)));
+        assertThat(perform(PAYER, sealed(PAYEE, 1))).isEqualTo(Verdict.DONE);
+
+        change(PAYEE, ClaimChange.bill(PAYER, "No. 7", 10, 0));
+        assertThat(perform(PAYER, sealed(PAYEE, 10))).isEqualTo(Verdict.UNSEEN_NAME);
+        assertThat(perform(PAYER, new Operation.Transfer(PAYEE, 10, "No. 7"))).isEqualTo(Verdict.DONE);
+        assertThat(perform(PAYER, sealed(PAYEE, 10))).isEqualTo(Verdict.UNSEEN_NAME);
+        assertThat(perform(PAYER, sealed(PAYEE, 1, "No. 7"))).isEqualTo(Verdict.DONE);
+
+        change(PAYEE, ClaimChange.refund(PAYER, "No. 7", 4));
+        assertThat(perform(PAYEE, sealed(PAYER, 4))).isEqualTo(Verdict.UNSEEN_NAME);
+        assertThat(read(new Query.OfAccount(PAYEE)).balance()).isEqualTo(Town.BALANCE + 12);
+    }
+
+    @Test
+    void noNameHidesBehindAsManyAsItCanList() {
+        String[] names = IntStream.rangeClosed(0, SealedTransfer.MAX_NAMES)
+                .mapToObj(number -> "No. " + number)
+                .sorted(Comparator.comparing(name -> ClaimKey.of(PAYER, name, 0)))
+                .toArray(String[]::new);
+        Operation allButTheLast = sealed(PAYEE, 1, Arrays.copyOf(names, SealedTransfer.MAX_NAMES));
+        for (String name : names) {
+            assertThat(perform(PAYER, allButTheLast)).isEqualTo(Verdict.DONE);
+            change(PAYEE, ClaimChange.bill(PAYER, name, 1, 0));
+            change(PAYEE, ClaimChange.forgive(PAYER, name, ClaimKey.INVOICE, 1));
+        }
+        assertThat(perform(PAYER, allButTheLast)).isEqualTo(Verdict.UNSEEN_NAME);
     }
 
     @Test
@@ -71,7 +124,8 @@ class SealedTransfersTest {
 
     @Test
     void neitherABlockNorEvidenceHoldsAnEnvelope() {
-        for (Operation operation : List.of(sealed(PAYEE, 300), new ShareReferences(envelopeFor(PAYEE)))) {
+        for (Operation operation : List.of(
+                sealed(PAYEE, 300), sealed(PAYEE, 1, "Flat 1", "No. 7"), new ShareReferences(envelopeFor(PAYEE)))) {
             Action whole = town.action(PAYER, operation);
             Action bare = Action.of(whole.bareBytes());
             assertThat(new String(bare.bytes(), UTF_8)).doesNotContain("ciphertext");
@@ -84,8 +138,20 @@ class SealedTransfersTest {
         }
     }
 
-    private static Operation sealed(long payee, long amount) {
-        return new SealedTransfer(amount, OPENING.commitment(), envelopeFor(payee));
+    private Verdict perform(long signer, Operation operation) {
+        return town.perform(ledger, signer, operation).verdict();
+    }
+
+    private void change(long signer, ClaimChange change) {
+        assertThat(perform(signer, new Operation.ChangeClaim(signer, change))).isEqualTo(Verdict.DONE);
+    }
+
+    private static Operation sealed(long payee, long amount, String... otherNames) {
+        return new SealedTransfer(
+                amount,
+                OPENING.commitment(),
+                Stream.of(otherNames).map(ClaimKey::markOf).toList(),
+                envelopeFor(payee));
     }
 
     private static Operation.Publish envelopeFor(long account) {

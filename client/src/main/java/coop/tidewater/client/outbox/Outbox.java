@@ -19,6 +19,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.claim.ClaimCode;
@@ -198,6 +199,13 @@ public final class Outbox {
 
     /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
     public Sent send(Action action) throws IOException {
+        if (action.operation() instanceof SealedTransfer sealed) {
+            // If it is left pending, a repeat must find it by its text.
+            for (Opening opening : new SealedReferences(client, action.signer())
+                    .openOwn(sealed).stream().toList()) {
+                folder.keep(opening);
+            }
+        }
         boolean isEarlier = !folder.keep(action);
         Receipt receipt = receiptIn(new Dispatch(client, action).send(), action);
         if (folder.openingOf(action.operation()).isEmpty()) {
@@ -272,13 +280,16 @@ public final class Outbox {
     }
 
     private Operation sealedUnlessAName(long payer, Operation.Transfer transfer) throws IOException {
-        if (transfer.reference().isEmpty()
-                || PublicNames.has(client, payer, transfer.recipient(), transfer.reference())) {
+        Optional<List<Long>> otherNames = transfer.reference().isEmpty()
+                ? Optional.empty()
+                : PublicNames.besides(client, payer, transfer.recipient(), transfer.reference());
+        if (otherNames.isEmpty()) {
             return transfer;
         }
         Opening opening = Opening.of(transfer.reference());
         folder.keep(opening);
-        return new SealedReferences(client, payer).seal(transfer.recipient(), transfer.amount(), opening);
+        return new SealedReferences(client, payer)
+                .seal(transfer.recipient(), transfer.amount(), opening, otherNames.get());
     }
 
     /** Those of the collections that may have been paid by hand. */
@@ -294,6 +305,7 @@ public final class Outbox {
             paidByHand = known;
         }
         known.readNewLines();
+        known.openReferencesFor(all);
         Dues dues = Dues.ofAnyAge(client, signer);
         var tenants = new HashMap<Long, List<Tenancy>>(
                 all.size() > FEW_TENANTS && !Version1Forms.isInVersion1(client.verifier()) ? dues.tenants() : Map.of());

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.state.Account;
@@ -9,6 +10,7 @@ import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The one place where a claim is written, so that both parties' trees agree with each other and with what is charged. Keys are the creditor's. */
 final class ClaimBook {
@@ -57,6 +59,19 @@ final class ClaimBook {
                         .from(key.withSlot(0), MAX_OF_ONE_NAME, key::hasNameOf)
                         .entries()
                 : List.of();
+    }
+
+    /** Whether a payment by that debtor could go to, or be refused for, a claim with none of those marks. If there are too many to look at, it could. */
+    boolean mayHaveBesides(long creditor, long debtor, List<Long> marks) {
+        return mayHaveAny(creditor)
+                && Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
+                        .map(sort -> trees.of(sort, creditor)
+                                .from(ClaimKey.firstOf(debtor), SealedTransfer.MAX_NAMES, key -> key.party() == debtor))
+                        .anyMatch(some -> some.next().isPresent()
+                                || some.entries().stream()
+                                        .filter(claim -> claim.getValue().consent() != Claim.Consent.DECLINED)
+                                        .anyMatch(claim ->
+                                                !marks.contains(claim.getKey().mark())));
     }
 
     int countOffers(long creditor, long debtor, int most) {

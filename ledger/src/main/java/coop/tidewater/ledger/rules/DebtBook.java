@@ -11,6 +11,7 @@ import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.state.Account;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -153,6 +154,13 @@ final class DebtBook {
 
     boolean hasRent(String name, long creditor) {
         return rentCalled(name, creditor).isPresent();
+    }
+
+    /** Whether any name without one of those marks could mean something to {@link #pay}. */
+    boolean mayHaveNameBesides(long creditor, List<Long> marks) {
+        return access.monthlies()
+                        .anyMatch(rent -> rent.recipient() == creditor && !marks.contains(ClaimKey.markOf(rent.name())))
+                || claims.mayHaveBesides(creditor, debtor, marks);
     }
 
     Access access() {

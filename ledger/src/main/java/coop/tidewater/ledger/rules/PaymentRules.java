@@ -6,6 +6,7 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Voter;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
@@ -46,6 +47,12 @@ final class PaymentRules {
         }
         DebtBook book = debts.of(payer.number());
         return book.access().board().areOfficers() ? Verdict.NO_MANDATE : pay(payer.number(), book, transfer, false);
+    }
+
+    Verdict transfer(ActingAccount payer, SealedTransfer sealed) {
+        return debts.of(payer.number()).mayHaveNameBesides(sealed.recipient(), sealed.otherNames())
+                ? Verdict.UNSEEN_NAME
+                : transfer(payer, sealed.with(""));
     }
 
     /** @param isOnlyForAClaim otherwise one that names no claim is an ordinary payment */

@@ -13,7 +13,7 @@ import java.util.Optional;
 /** Files the envelopes of sealed references. It looks into none. */
 record ReferenceRules(Records records, Trees trees, Meter meter, PaymentRules payments, long timeMillis) {
     Outcome pay(ActingAccount payer, SealedTransfer sealed) {
-        Verdict verdict = payments.transfer(payer, sealed.with(""));
+        Verdict verdict = payments.transfer(payer, sealed);
         return verdict == Verdict.DONE ? Outcome.creating(file(payer, sealed.post(), Post.NONE)) : Outcome.of(verdict);
     }
 

@@ -98,7 +98,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case WriteRecords asked -> ofWriting(signer, asked);
             case Operation.InPolls voting -> PollTouches.of(signer, voting);
             case Operation.AdoptBylaws asked -> all(PollTouches.of(asked), ofPending(asked.treasury()));
-            case SealedTransfer _ -> List.of();
+            case SealedTransfer sealed -> ofAllClaims(sealed.recipient(), signer);
             case ShareReferences share ->
                 find(share.account()).map(_ -> at(Sorts.SHARED_REFERENCES, share.account(), signer)).stream()
                         .toList();
@@ -190,6 +190,14 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         ofClaim(own, party, change.name()), ofRents(party, List.of(new Operation.Transfer(own, 1))));
             case REFUND -> Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
         };
+    }
+
+    private List<Touch> ofAllClaims(long creditor, long debtor) {
+        return Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
+                .filter(_ ->
+                        accounts.apply(creditor).filter(Account::isCreditor).isPresent())
+                .map(sort -> from(sort, creditor, () -> ClaimKey.firstOf(debtor), SealedTransfer.MAX_NAMES))
+                .toList();
     }
 
     private Stream<Touch> ofAnyClaim(long creditor, long debtor, String name) {

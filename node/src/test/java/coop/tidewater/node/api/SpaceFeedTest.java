@@ -54,7 +54,7 @@ class SpaceFeedTest extends WithAnArchive {
         start(ScriptedNode.keepingLittle());
         listTheArchive();
         perform(new SealedTransfer(
-                1, Opening.of("Clinic").commitment(), Operation.Publish.of(Post.mailboxOf(1), textOf(1))));
+                1, Opening.of("Clinic").commitment(), List.of(), Operation.Publish.of(Post.mailboxOf(1), textOf(1))));
         postPages(2, Post.NONE);
         attestAndDrop(caughtUp());
         long erased = perform(client.erasureOf(1).join());

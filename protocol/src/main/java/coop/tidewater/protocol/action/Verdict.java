@@ -95,7 +95,10 @@ public enum Verdict {
     BEYOND_CLAIM(102, "that is more than is left of the claim"),
     TOO_MANY_CLAIMS(103, "that account has 64 of your invoices that it has neither paid nor accepted"),
     IN_DEBT(104, "the account is below zero, and stays with its co-op until somebody has paid that in"),
-    ACCOUNT_CLOSED(105, "the account is closed");
+    ACCOUNT_CLOSED(105, "the account is closed"),
+    UNSEEN_NAME(
+            106,
+            "the sealed reference may name a rent or an invoice that the payer's device could not see; pay with the reference unsealed");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -28,8 +28,11 @@ public record ClaimKey(long party, long mark, long slot) implements Comparable<C
             .thenComparingLong(ClaimKey::slot);
 
     public static ClaimKey of(long party, String name, long slot) {
-        return new ClaimKey(
-                party, Hash.of(new Encoder().text(PaymentName.fold(name))).first(), slot);
+        return new ClaimKey(party, markOf(name), slot);
+    }
+
+    public static long markOf(String name) {
+        return Hash.of(new Encoder().text(PaymentName.fold(name))).first();
     }
 
     public static ClaimKey firstOf(long party) {

@@ -32,7 +32,8 @@ final class PostItem {
         int spaceAt = switch (Byte.toUnsignedInt(bytes[kindAt])) {
             case PUBLISH, SHARE_REFERENCES -> kindAt + 1;
             case PUBLISH_SEALED -> afterVarint(bytes, afterVarint(bytes, kindAt + 1, signatureAt), signatureAt);
-            case SEALED_TRANSFER -> afterVarint(bytes, kindAt + 1, signatureAt) + COMMITMENT_BYTES;
+            case SEALED_TRANSFER ->
+                afterMarks(bytes, afterVarint(bytes, kindAt + 1, signatureAt) + COMMITMENT_BYTES, signatureAt);
             default -> signatureAt;
         };
         int textLengthAt = afterVarint(bytes, spaceAt, signatureAt);
@@ -51,6 +52,11 @@ final class PostItem {
                 .encode(bare.raw(bytes, offset, flagAt - offset).flag(false));
         return Optional.of(
                 new Item(bare.raw(bytes, signatureAt, Signature.BYTES).toBytes()));
+    }
+
+    /** They are so few that their count has one byte. */
+    private static int afterMarks(byte[] bytes, int start, int end) {
+        return start < end ? start + 1 + Long.BYTES * Byte.toUnsignedInt(bytes[start]) : end;
     }
 
     /** At or beyond the end, if the varint is not before it. */
