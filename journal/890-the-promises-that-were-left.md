@@ -41,6 +41,7 @@ The command is `lab/outside/outside.js run --nodes 4 --rate 15 --set 'event-mill
 | b38b3180 | `--seed 4866608 --seconds 50 --trial far-clocks,phases --only 'a far clock,wrong clock'` | all 28 kept |
 | b38b3180 | `--seed 2205440816 --seconds 70 --trial full-disks,posts`, with the first run's faults | all 25 kept |
 | b38b3180 | `--seed 2205440787 --nodes 7 --seconds 5 --trial mixed-third,rotations` | all 25 kept |
+| b38b3180 | `--seed 4445184 --seconds 30 --trial bombs,refusals` | all 28 kept |
 | 1b363436 | `scale.js FOLDER 2000 40 50000` | all 8 kept, at a quarter of the normal load. The p99 was 1.7 s, and 1.1 s with a node away. That node missed 80,974 actions, and took 70 s to come back |
 
 ## The failures
@@ -74,7 +75,8 @@ The checker's changes for polls, records and sealed references were read at 6394
 
 ## Where the promises stand
 
-"Kept" says only that no run here broke it, on the commit that it ran on.
+"Kept" says only that no run here broke it, on the commit that it ran on. Tests aimed at single features found breaches that these runs do not reach: of 63 and 65 by a liar after a rescue, and of 105, 113, 120 and 132.
+The trial `mirror`, for one, demands only the events from its first on.
 
 - **Broken, and mended:** 38.
 - **Kept:** 1 to 9, 11 to 15, 17, 20 to 22, 24 to 36, 39, 42, 44, 46, 47, 49, 51, 53, 57, 63 to 65, 68, 70, 75, 81, 82, 85, 98, 100 and 115 to 117. The stalls for 32 lasted 40 s at most, and 63 to 65 met no liar.
