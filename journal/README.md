@@ -270,6 +270,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [850](850-polls.md) Polls on a published roll, and the election of officers
 - [851](851-records.md) Records in a space, with a payment
 - [852](852-an-assembly-and-a-race.md) An assembly of 300,000, and a race for one slot
+- [900](900-cheating-at-polls-and-records.md) Cheating at polls, elections and records
+- [901](901-what-was-run-on-polls-records-and-money.md) What was run on polls, records and money, and their times
 - [771](771-moving-and-closing.md) Moving and closing an account
 - [775](775-three-months-of-books.md) Three months of a housing co-op's and a bakery's books, and the eight faults that they showed
 - [776](776-a-strangers-rent.md) A stranger's rent stood among a landlord's arrears

@@ -57,6 +57,8 @@ const commands = {
   async book(room, day, from, hours, purpose) {
     const value = new TextEncoder().encode(purpose);
     const slots = Array.from({ length: Number(hours) }, (_, later) => slot(room, day, Number(from) + later));
+    const found = await Promise.all(slots.map(({ key }) => calendar.get(key)));
+    if (found[0] && found.every((booking) => booking?.owner === account && isPaid(booking))) return console.log("You have booked and paid for that already.");
     const amount = BigInt(prices[room] * slots.length);
     await write(slots.map((free) => ({ kind: "put", ...free, expected: ABSENT, value })), { recipient, amount });
     console.log(`Booked, for ${amount}.`);

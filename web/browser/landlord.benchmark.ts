@@ -87,7 +87,10 @@ for (const members of [10, 10_000, 300_000]) {
       await phone.page.context().close();
 
       await command("claim invoice alice No.2 5 --as bob");
-      await command("claim pay bob No.2 5 --as alice");
+      await command("claim accept bob No.2 5 --as alice");
+      await command("claim pay bob No.2 3 --as alice");
+      await command("claim forgive alice No.2 --as bob");
+      await command("claim refund alice No.2 1 --as bob");
       await command(`member export bob ${network.folder}/bob.zip`);
       await network.commons("member", "close", "--as", "carol");
       await command("member close --now --as carol");

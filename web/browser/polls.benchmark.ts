@@ -1,11 +1,14 @@
 /** How long polls and records take, through each interface, in a small co-op and a large one. */
 import { expect, test } from "@playwright/test";
-import { ABSENT, drawRoll, entriesOf, type Member, SpaceRecords, sorts, votersOf } from "../src/index.ts";
+import { ABSENT, drawRoll, entriesOf, type Member, SpaceRecords, signAction, sorts, votersOf } from "../src/index.ts";
 import { found, timer } from "./large-coop.ts";
 import { Network } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 
 const PUTS_AT_ONCE = 8;
+const FIRST_VOTER = 4;
+const MOST_BALLOTS = 30_000;
+const BALLOTS_AT_ONCE = 250;
 
 async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
   const gathered = [];
@@ -27,6 +30,26 @@ async function fill(member: Member, count: number): Promise<void> {
     }
   };
   await Promise.all(Array.from({ length: 50 }, lane));
+}
+
+/** The crowd has that member's key. */
+async function castBallots({ client, key }: Member, count: number): Promise<void> {
+  const queue = Array(Math.ceil(count / BALLOTS_AT_ONCE)).keys();
+  const ballotOf = (voter: number) =>
+    signAction(client.verifier.network, key, {
+      signer: BigInt(FIRST_VOTER + voter),
+      number: 0n,
+      expiry: 0n,
+      operation: { kind: "castBallot", space: 0n, poll: 1n, roll: 0n, choices: [BigInt(voter % 2)] },
+    });
+  const lane = async () => {
+    for (const part of queue) {
+      const first = part * BALLOTS_AT_ONCE;
+      const some = Array.from({ length: Math.min(BALLOTS_AT_ONCE, count - first) }, (_, at) => ballotOf(first + at));
+      await client.submitAll(await Promise.all(some));
+    }
+  };
+  await Promise.all(Array.from({ length: 4 }, lane));
 }
 
 for (const [members, records] of [
@@ -51,7 +74,12 @@ for (const [members, records] of [
         `poll open 0 Roof? --coop 0 --quorum 2 --as alice --until ${new Date(Date.now() + 2 * 86_400_000).toJSON().slice(0, 10)}`,
       );
       await command("poll vote 0 1 yes --as bob");
+      const ballots = Math.min(members, MOST_BALLOTS);
+      await time(`the library, ${ballots} ballots`, () => castBallots(alice, ballots));
+      await network.settle();
       await command("poll show 0 1");
+      await command("poll voters 0 0");
+      expect(await command("poll ballots 0 1")).toContain(`have [${ballots / 2 + 1}, ${ballots / 2}]`);
       await get("voters?roll=0");
       await time("the library, a roll", async () =>
         drawRoll(
@@ -75,6 +103,9 @@ for (const [members, records] of [
       const phone = await Person.arrive(browser, network, { key: "alice", ...PHONE });
       await time("the page, the polls", () =>
         phone.visitSpace(0).then(() => phone.page.getByRole("radio").first().waitFor()),
+      );
+      await time("the page, the first ballots", () =>
+        phone.unfold("Who has voted").then(() => phone.page.getByRole("list", { name: "Ballots" }).waitFor()),
       );
       await time("the page, the records", () =>
         phone.unfold("Show the records").then(() => phone.page.getByRole("list", { name: "Records" }).waitFor()),

@@ -76,4 +76,6 @@ test("officers adopt bylaws, and the members elect others", async ({ town }) => 
   await expect
     .poll(async () => (await treasury.state())?.board.trustees.map(({ account }) => account))
     .toEqual([ann.account, cleo.account]);
+  await anns.open("Keys");
+  await expect(anns.page.getByText("An election has been called.")).toBeVisible();
 });

@@ -386,6 +386,7 @@ const POLL_AND_RECORD_VERDICTS = [
   "still kept",
   "version differs",
   "not the owner",
+  "already expired",
 ] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =

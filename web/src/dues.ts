@@ -73,18 +73,19 @@ export class Dues {
 
   /**
    * `owed` has the invoices that are not yet accepted. `promised` has the rents of those from whom the account has never
-   * collected, since anybody can set one up. A `party` that is named is no stranger, so all its rents are owed.
+   * collected, since anybody can set one up.
    */
   async receivables(): Promise<{ owed: Due[]; promised: Due[] }> {
     const all = await this.#steadily(sorts.claims, () => this.#tenants());
-    if (this.options.party !== undefined || !all.some(({ kind }) => kind === "rent"))
-      return { owed: all, promised: [] };
+    if (!all.some(({ kind }) => kind === "rent")) return { owed: all, promised: [] };
     const accepted: ReadonlySet<bigint | undefined> = await this.acceptedTenants();
     const isOwed = ({ kind, debtor }: Due) => kind !== "rent" || accepted.has(debtor);
     return { owed: all.filter(isOwed), promised: all.filter((due) => !isOwed(due)) };
   }
 
+  /** For a `party` that is named it gives all, so that a first rent can be collected. */
   async owedTo(): Promise<Due[]> {
+    if (this.options.party !== undefined) return this.#steadily(sorts.claims, () => this.#tenants());
     return (await this.receivables()).owed;
   }
 

@@ -38,6 +38,10 @@ export class Claims {
     return [...this.#slots(named).values(), ...untouched].filter(isOpen).sort((one, other) => one.slot - other.slot);
   }
 
+  hasMonthOwed(creditor, debtor) {
+    return this.#allOpen().some((claim) => claim.creditor === creditor && claim.debtor === debtor && claim.slot >= FIRST_MONTH);
+  }
+
   month(named, month, time) {
     return this.open(named, time).find(({ slot }) => slot === FIRST_MONTH + month);
   }

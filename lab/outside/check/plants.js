@@ -9,7 +9,7 @@ const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120
 const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
 const UNSEEN_NAME = 106;
 const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT] = [83, 84, 85, 86, 87, 88, 89, 90, 91];
-const [NOT_IN_SPACE, NO_MANDATE, APPROVED, VERSION_DIFFERS, NOT_THE_OWNER] = [8, 54, 70, 92, 93];
+const [NOT_IN_SPACE, NO_MANDATE, APPROVED, VERSION_DIFFERS, NOT_THE_OWNER, ALREADY_EXPIRED] = [8, 54, 70, 92, 93, 94];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
 class Doctored {
@@ -197,6 +197,7 @@ const plants = {
     'two members book one slot': (record) => record.overrule('writeRecords', VERSION_DIFFERS),
     'a record is replaced by another than its owner': (record) => record.overrule('writeRecords', NOT_THE_OWNER),
     'a record is put though its payment fails': (record) => record.overrule('writeRecords', INSUFFICIENT_FUNDS),
+    'a record is paid for that has expired': (record) => record.overrule('writeRecords', ALREADY_EXPIRED),
     'a stranger puts a record': (record) => record.overrule('writeRecords', NOT_IN_SPACE),
     'a role is forked': (record) => record.overrule('setRole', NOT_AN_ADMIN),
     'a change has too few approvals': (record) => record.overrule('enact', APPROVALS_LACKING),
@@ -273,6 +274,10 @@ const plants = {
     'a debt is left out of a list': (record) => {
       const read = record.any('read', ({ array, value, position }) => array === 'claims' && value.claims.length > 0 && position <= record.truth.position);
       record.change(read, { value: { claims: read.value.claims.slice(1) } });
+    },
+    'a stranger is among the accepted tenants': (record) => {
+      const read = record.any('read', ({ array, position }) => array === 'acceptedTenants' && position <= record.truth.position);
+      record.change(read, { value: { tenants: [0, ...read.value.tenants] } });
     },
     'a tally is miscounted': (record) => record.misreadRows('polls', (rows) => rows.with(0, rows[0].with(-1, [9, 0, 0]))),
     'a record is left out': (record) => record.misreadRows('records', (rows) => rows.slice(1)),

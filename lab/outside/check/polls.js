@@ -6,7 +6,7 @@ export const POLL_VERDICTS = {
   83: 'no such roll', 84: 'no such poll', 85: 'not on roll', 86: 'already voted', 87: 'poll closed', 88: 'unfit poll', 89: 'no bylaws', 90: 'not elected', 91: 'still kept',
 };
 const DAY_MILLIS = 86_400_000;
-const [SEATING_MILLIS, LONGEST_MILLIS, KEPT_MILLIS] = [14, 366, 400].map((days) => days * DAY_MILLIS);
+const [SEATING_MILLIS, LONGEST_ELECTION_MILLIS, LONGEST_MILLIS, KEPT_MILLIS] = [14, 90, 366, 400].map((days) => days * DAY_MILLIS);
 const ELECTION = { text: 'Shall these be the officers?', options: ['For', 'Against'], mostChoices: 1 };
 
 const votesOf = ({ question, ballots }) => question.options.map((_, place) => [...ballots.values()].filter(({ choices }) => choices.includes(place)).length);
@@ -69,8 +69,9 @@ export class Polls {
   adoptBylaws({ signer, signedBy, account, bylaws, block }) {
     const [roll, access] = [bylaws && this.#of(bylaws.space)[bylaws.roll], this.#model.accessOf(account, block.time)];
     if (!access?.board.areOfficers) return refused('no vote');
+    const isStranger = bylaws && this.#asMember(signer, bylaws.space)['not in space'] && !this.#mayVote(signer, roll, block);
     return this.#approval({ signer, signedBy, account, motion: { kind: 'bylaws', bylaws }, block }, {
-      objections: { 'payer locked': access.isLocked, 'no such roll': bylaws && !roll?.isFixed, 'unfit poll': bylaws?.quorum > roll?.voters.size },
+      objections: { 'payer locked': access.isLocked, 'not in space': isStranger, 'no such roll': bylaws && !roll?.isFixed, 'unfit poll': bylaws?.quorum > roll?.voters.size },
       effect: () => {
         const ends = this.#elections.filter(({ slate }) => slate.treasury === account).map(({ closes }) => closes + SEATING_MILLIS);
         if (!same(bylaws, this.#bylaws.get(account)?.bylaws)) this.#bylaws.set(account, { bylaws, notBefore: Math.max(0, ...ends) });
@@ -85,6 +86,7 @@ export class Polls {
     return {
       objections: {
         'not on roll': !this.#mayVote(signer, this.#of(space)[roll], block),
+        'unfit poll': notBefore > block.time + LONGEST_ELECTION_MILLIS,
         'unfit change': slate.board.trustees.some(({ account, key }) => this.#model.accessOf(account, block.time)?.keys[0] !== key),
       },
       effect: () => this.#elections.push(this.#add({ ...asked, bylaws, question: ELECTION, quorum: bylaws.quorum, closes: Math.max(block.time + 1_000 * bylaws.seconds, notBefore) })),

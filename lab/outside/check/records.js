@@ -1,5 +1,5 @@
 // A space's records, written a second time. Nothing here is ever swept: what has expired is left out wherever it is looked at.
-export const RECORD_VERDICTS = { 92: 'version differs', 93: 'not the owner' };
+export const RECORD_VERDICTS = { 92: 'version differs', 93: 'not the owner', 94: 'already expired' };
 const [MEMBER, MODERATOR] = [1, 2];
 
 const isLive = ({ expires }, time) => expires === 0 || time < expires;
@@ -29,6 +29,7 @@ export class Records {
         'not in space': !(role >= MEMBER),
         'version differs': writes.some(({ key, expected }) => expected !== (live.get(key)?.version ?? 0)),
         'not the owner': writes.some(isForbidden),
+        'already expired': puts.some(({ content }) => !isLive(content, block.time)),
         'its version is out of turn': created !== place.version + 1,
       },
       effect: () => {

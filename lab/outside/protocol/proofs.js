@@ -41,7 +41,7 @@ export function openRecord(array, number, proof, header) {
   return { ...record, hasMoreRoles: false, roles: [...record.roles, ...more].sort((a, b) => a - b) };
 }
 
-export const SORTS = { members: 16, moderators: 17, listings: 18, claims: 32, debts: 33, offers: 34, polls: 66, ballots: 69, records: 73 };
+export const SORTS = { members: 16, moderators: 17, listings: 18, acceptedTenants: 30, claims: 32, debts: 33, offers: 34, polls: 66, ballots: 69, records: 73 };
 /** The lowest key of each is so many zeros, or else one. */
 export const LOWEST_KEY_BYTES = { claims: 10, debts: 10, offers: 10, ballots: 2, records: 0 };
 
@@ -66,18 +66,20 @@ function openRows(list, space, proof, header) {
 /** One of a space's lists, which must be whole, as pairs of an account and its role or whether it is banned. */
 export function openList(list, space, proof, header) {
   if (list in ROWS) return openRows(list, space, proof, header);
+  if (list === 'acceptedTenants') return { tenants: accountsEntries(list, space, proof, header).map(({ key }) => Reader.whole(fromHex(key.slice(2)), keyNumber)) };
   if (SORTS[list] >= SORTS.claims) return openClaims(list, space, proof, header);
   const record = openLeaf('spaces', space, proof, header);
   const pairOf = ({ key, value }) => [parseInt(key.slice(4) || '0', 16), list === 'listings' ? Reader.whole(value, shapes.listing).isBan : value[0]];
   return record && { pairs: entriesUnder(SORTS[list].toString(16), record.tree, proof.body).map(pairOf) };
 }
 
+const accountsEntries = (list, account, proof, header) => entriesUnder(SORTS[list].toString(16), openLeaf('accounts', account, proof, header).tree, proof.body);
+
 /** Each as one text: the other party, the slot, and the claim's fields. */
 function openClaims(list, account, proof, header) {
   const place = (r) => [keyNumber(r) - 1, r.hex(8) && keyNumber(r)];
   const fields = (r) => [r.text(), ...Array.from({ length: 6 }, () => r.varint())];
-  const entries = entriesUnder(SORTS[list].toString(16), openLeaf('accounts', account, proof, header).tree, proof.body);
-  return { claims: entries.map(({ key, value }) => [Reader.whole(fromHex(key.slice(2)), place), Reader.whole(value, fields)].join()).sort() };
+  return { claims: accountsEntries(list, account, proof, header).map(({ key, value }) => [Reader.whole(fromHex(key.slice(2)), place), Reader.whole(value, fields)].join()).sort() };
 }
 
 /** Its `bodyHash` is null if it is proved to be erased. */

@@ -34,7 +34,7 @@ export class Bookers {
 
     await race(...members.flatMap((member) => [[member, operations.join(space)], [this.#bank, operations.transfer(member.account, CREDITS)]]));
     await race(...[...members, stranger].map((member) => writing(member, [step('put', 'hall/1'), step('put', 'hall/2')], PRICE)), writing(admin, [step('put', 'prices')]));
-    await race(writing(members[0], [step('put', 'prices')]), writing(members[1], [step('put', 'hall/10')], CREDITS + 1));
+    await race(writing(members[0], [step('put', 'prices')]), writing(members[1], [step('put', 'hall/10')], CREDITS + 1), writing(members[0], [step('put', 'hall/10', { expires: 1 })], PRICE));
     for (let round = 0; round < ROUNDS; round++) {
       await race(...[admin, ...members, ...members].map((member) => writing(member, random.shuffled(KEYS).slice(0, random.between(1, 2)).map(anyStep), random.chance(0.4) && PRICE)));
     }

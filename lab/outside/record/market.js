@@ -56,7 +56,7 @@ export class Market {
     ];
     for (let round = 0; round < ROUNDS; round++) {
       await race([0, 1, 2].flatMap(() => this.#random.pick(deeds)));
-      await Promise.all([['claims', seller], ['debts', buyer], ['offers', buyer], ['debts', seller], ['accounts', buyer]].map(([list, { account }]) => this.#courier.read(list, account)));
+      await Promise.all([['claims', seller], ['acceptedTenants', seller], ['debts', buyer], ['offers', buyer], ['debts', seller], ['accounts', buyer]].map(([list, { account }]) => this.#courier.read(list, account)));
     }
     await race([sealing('No. 1', 'No. 2'), sealing('Stall', 'No. 1', 'No. 2', 'No. 3')]);
   }

@@ -3,7 +3,7 @@ import { accountName, type Bylaws, Operation, queries, sorts, votersOf } from ".
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { accountsIn, Field, type Fields, Folded, Loaded, wholeNumber } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { bylawsWords, counted, refusal, slateWords } from "../words.ts";
+import { bylawsWords, counted, refusal, slateWords, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 import { Streamed } from "./streamed.tsx";
 
@@ -30,6 +30,31 @@ export async function reviewBylaws(session: Session, treasury: bigint, bylaws: B
   };
 }
 
+/** An earlier board may have left bylaws or an election behind, in a space that this one cannot read. So neither is folded away. */
+export function WhoElects({ session, account }: { session: Session; account: bigint }) {
+  const load = () => session.connection.read(queries.entry(sorts.constitution, account, true));
+  return (
+    <Loaded key={session.receipts} load={load}>
+      {({ value, time }) => (
+        <>
+          {value && time < value.busyUntil && (
+            <p class="notice">
+              An election has been called. Unless it is lost or seated already, it can replace the officers until{" "}
+              {when(value.busyUntil)}.
+            </p>
+          )}
+          {value?.bylaws && (
+            <>
+              <p>It is to {bylawsWords(value.bylaws)}.</p>
+              <ConfirmedForm button="End that" quiet review={() => reviewBylaws(session, account, undefined)} />
+            </>
+          )}
+        </>
+      )}
+    </Loaded>
+  );
+}
+
 export function AdoptBylaws({ session, account }: { session: Session; account: bigint }) {
   const review = (field: Fields) =>
     reviewBylaws(session, account, {
@@ -40,21 +65,6 @@ export function AdoptBylaws({ session, account }: { session: Session; account: b
     });
   return (
     <Folded summary="Let the members elect its officers">
-      <Loaded
-        key={session.receipts}
-        load={() => session.connection.read(queries.entry(sorts.constitution, account, true))}
-      >
-        {({ value }) =>
-          value?.bylaws ? (
-            <>
-              <p>It is to {bylawsWords(value.bylaws)}.</p>
-              <ConfirmedForm button="End that" quiet review={() => reviewBylaws(session, account, undefined)} />
-            </>
-          ) : (
-            <p>Only its officers can name others.</p>
-          )
-        }
-      </Loaded>
       <ConfirmedForm button="Review the bylaws" review={review}>
         <div class="pair">
           <Field label="In which space" name="space" />

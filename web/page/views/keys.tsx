@@ -7,7 +7,7 @@ import { AccountRoll } from "./account-roll.tsx";
 import { VoteButton } from "./change.tsx";
 import { ClaimLists } from "./claims.tsx";
 import { OpenLink } from "./codes.tsx";
-import { AdoptBylaws } from "./elections.tsx";
+import { AdoptBylaws, WhoElects } from "./elections.tsx";
 import { GiveAllowance, PayInvoice } from "./invoices.tsx";
 import { MakeSpareKey } from "./key-file.tsx";
 import { MandateList, SetUpMonthly } from "./mandates.tsx";
@@ -127,6 +127,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
       <Votes {...ward} />
       {isTrustee && treasury && (
         <>
+          {!session.connection.isInVersion1 && <WhoElects {...treasury} />}
           <MandateList {...treasury} />
           <PayInvoice session={session} treasury={account} />
           <ApproveRun {...treasury} />

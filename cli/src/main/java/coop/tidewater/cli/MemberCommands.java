@@ -4,6 +4,7 @@ import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.PollWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -97,6 +98,9 @@ final class MemberCommands {
             found.wards().forEach(ward -> home.say("  has voted as a guardian of " + AccountName.of(ward)));
             found.roles().bySpace().forEach((space, role) -> home.say("  " + Words.of(role) + " in space " + space));
             if (found.tree().isPresent()) {
+                session.read(new Query.OfEntry<>(Sorts.CONSTITUTION, number, true)).value().stream()
+                        .flatMap(constitution -> PollWords.linesOf(constitution, session.lastReadMillis()).stream())
+                        .forEach(line -> home.say("  " + line));
                 List<PublicKey> keys = found.accessAt(session.lastReadMillis()).keys();
                 session.list(
                         Sorts.READERS,

@@ -111,6 +111,8 @@ class MirrorTest {
         tables.await(arrears);
 
         network.succeeds("mandate monthly Stranger bob 9000 --as alice");
+        tables.await("select name from rents", "Stranger");
+        assertThat(tables.rows("select name from claims where outstanding > 0")).isEmpty();
         network.succeeds("mandate monthly Rent bob 2000 --as carol");
         network.fails("mandate collect carol --as bob");
         tables.await("select name from rents order by name", "Rent", "Stranger");

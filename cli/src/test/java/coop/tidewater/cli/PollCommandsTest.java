@@ -46,6 +46,7 @@ class PollCommandsTest {
                 network.succeeds("mandate monthly Fee alice 10 --for steward --as " + officer);
             }
             network.succeeds("election call steward 1 bob carol --as alice");
+            assertThat(network.succeeds("account steward")).contains("elected by roll 0 of space 1", "an ELECTION");
             network.succeeds("poll vote 1 2 for --as alice");
             network.succeeds("poll vote 1 2 1 --roll 0 --as bob");
             assertThat(network.fails("election seat 1 2 --as alice")).contains("the election is open");

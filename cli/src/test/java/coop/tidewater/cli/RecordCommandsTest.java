@@ -3,11 +3,14 @@ package coop.tidewater.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.action.Action;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,7 +28,8 @@ class RecordCommandsTest {
             assertThat(network.succeeds(booking + "bob")).contains("pays 40 credits", "as version 1");
             assertThat(network.fails(booking + "alice")).contains("another version");
             network.succeeds("record put 1 hall/9 Quiz kitchen/9 Soup --expect 1,0 --as bob");
-            network.succeeds("record put 1 old/1 Gone --until 2020-01-01 --as bob");
+            assertThat(network.fails("record put 1 old/1 Gone --pay carol 5 --until 2020-01-01 --as bob"))
+                    .contains("has passed");
             assertThat(network.succeeds("record list 1 hall/ --as alice"))
                     .contains("40 credits to 2-92 for 2: hall/10 = Choir", "1-95: hall/9 = Quiz", "That is all 2");
             assertThat(network.fails("record get 1 old/1 --as alice")).contains("no such record");
@@ -37,10 +41,6 @@ class RecordCommandsTest {
             assertThat(network.succeeds("statement carol"))
                     .contains("received,1-95,,40,1040", "closing balance,,,,1040");
             assertThat(network.fails("record put 1 a b c --as bob")).contains("needs a value");
-            network.succeeds("record put 1 a 1 b 1 c 1 d 1 --as bob");
-            network.succeeds("record put 1 e 1 --until 2020-01-01 --as bob");
-            assertThat(get(network, "records")).contains("\"key\":\"d\"").doesNotContain("\"key\":\"e\"");
-            assertThat(network.succeeds("record sweep 1 --as alice")).contains("1 are deleted");
 
             for (int poll : List.of(1, 3)) {
                 network.succeeds("poll open 1 Roof" + poll + " --quorum 1 --as alice --until "
@@ -52,7 +52,34 @@ class RecordCommandsTest {
             assertThat(get(network, "ballots?poll=1")).contains("\"entries\":[{\"account\":\"1-95\",\"choices\":[1]}]");
             assertThat(get(network, "voters?roll=0")).contains("\"entries\":[{\"accounts\":[\"0-98\",\"1-95\"]}]");
             assertThat(get(network, "rolls")).contains("\"stage\":\"fixed\"");
+            repeatsASealedPut(network);
+
+            LocalDate tomorrow = LocalDate.now(ZoneOffset.UTC).plusDays(1);
+            network.succeeds("record put 1 a 1 b 1 c 1 d 1 --as bob");
+            network.succeeds("record put 1 e 1 --as bob --until " + tomorrow);
+            network.skipTo(tomorrow.plusDays(3));
+            assertThat(network.fails("record get 1 e --as alice")).contains("no such record");
+            assertThat(get(network, "records")).contains("\"key\":\"d\"").doesNotContain("\"key\":\"e\"");
+            assertThat(network.succeeds("record sweep 1 --as alice")).contains("1 are deleted");
         }
+    }
+
+    /** The folder is left as by a command that was killed before it sent its action. */
+    private static void repeatsASealedPut(SmallNetwork network) throws IOException {
+        network.succeeds("space create Board --closed --as alice");
+        network.succeeds("record put 2 first keys --as alice");
+        for (String key : List.of("same", "other")) {
+            String hex = network.succeeds("record put 2 " + key + " Choir --sign-only --as alice")
+                    .strip();
+            String id = Action.of(HexFormat.of().parseHex(hex)).id().toString();
+            Files.writeString(network.wallet().path().resolve("pending/" + id.substring(0, 16) + ".action"), hex);
+        }
+
+        assertThat(network.succeeds("record put 2 same Choir --as alice")).contains("as version 2");
+        assertThat(network.fails("record put 2 other Band --as alice")).contains("another version");
+        network.succeeds("record put 2 paid Choir --pay bob 1 --as alice");
+        assertThat(network.fails("record put 2 paid Band --pay bob 1 --as alice"))
+                .contains("may differ from yours");
     }
 
     private static String get(SmallNetwork network, String list) throws IOException {

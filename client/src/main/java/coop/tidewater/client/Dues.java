@@ -100,13 +100,11 @@ public final class Dues {
         }
     }
 
-    /** A party that is {@linkplain #with named} is no stranger, so all its rents are owed. */
     public Receivables receivables() {
         List<Due> all = steadily(Sorts.CLAIMS, this::tenants);
         var accepted = new HashSet<Long>();
-        party.ifPresent(accepted::add);
-        if (party.isEmpty() && all.stream().anyMatch(due -> due.key().isOfRent())) {
-            forEach(Sorts.ACCEPTED_TENANTS, 0L, _ -> true, (tenant, _) -> accepted.add(tenant));
+        if (!isInVersion1() && all.stream().anyMatch(due -> due.key().isOfRent())) {
+            forEach(Sorts.ACCEPTED_TENANTS, party.orElse(0), this::isMeant, (tenant, _) -> accepted.add(tenant));
         }
         Predicate<Due> isOwed = due -> !due.key().isOfRent() || accepted.contains(due.debtor());
         return new Receivables(
@@ -114,9 +112,11 @@ public final class Dues {
                 all.stream().filter(isOwed.negate()).toList());
     }
 
-    /** Those of the {@link #receivables} that are owed. */
+    /** Those of the {@link #receivables} that are owed. For a party that is {@linkplain #with named} it gives all, so that a first rent can be collected. */
     public List<Due> owedTo() {
-        return receivables().owed();
+        return party.isPresent()
+                ? steadily(Sorts.CLAIMS, this::tenants)
+                : receivables().owed();
     }
 
     /** By creditor. */

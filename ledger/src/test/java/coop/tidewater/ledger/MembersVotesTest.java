@@ -282,6 +282,41 @@ class MembersVotesTest {
     }
 
     @Test
+    void noBoardPlantsAnElectionForYearsAhead() {
+        makeTreasury();
+        long clique = draw(1, 2);
+        for (int seconds = 1; seconds <= 60; seconds++) {
+            adopt(Optional.of(new Bylaws(SPACE, clique, 2, seconds)));
+            perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2)));
+        }
+
+        assertThat(Town.list(ledger, Sorts.POLLS, SPACE).values())
+                .hasSizeGreaterThan(1)
+                .allMatch(poll -> poll.closesMillis() <= town.nowMillis() + 90 * 24 * HOUR_MILLIS);
+        town.pass(Poll.SEATING.toMillis());
+        assertThat(perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))))
+                .isEqualTo(DONE);
+    }
+
+    @Test
+    void strangersPutNoBylawsInASpaceAndLearnNothingOfItsRolls() {
+        perform(
+                TREASURY,
+                new Operation.Vote(TREASURY, new Motion.Appoint(slate(8, 9).board())));
+        long roll = draw(3, 4, 9);
+
+        assertThat(Stream.of(
+                                new Bylaws(SPACE, roll, 3, 1),
+                                new Bylaws(SPACE, roll, 4, 1),
+                                new Bylaws(SPACE, roll + 1, 3, 1),
+                                new Bylaws(99, roll, 3, 1))
+                        .map(bylaws -> perform(8, new Operation.AdoptBylaws(TREASURY, Optional.of(bylaws)))))
+                .containsOnly(Verdict.NOT_IN_SPACE);
+        assertThat(perform(9, new Operation.AdoptBylaws(TREASURY, Optional.of(new Bylaws(SPACE, roll, 3, 1)))))
+                .isEqualTo(APPROVED);
+    }
+
+    @Test
     void aVictoryLapsesAndEndedBylawsGiveTheirMemoryBack() {
         long election = won(adoptBylaws(), slate(5, 6));
         town.pass(HOUR_MILLIS + Poll.SEATING.toMillis());

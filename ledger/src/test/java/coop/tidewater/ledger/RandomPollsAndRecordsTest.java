@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.BallotPaper;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.Constitution;
@@ -245,7 +246,13 @@ class RandomPollsAndRecordsTest {
                 signer, Town.keyOf(signer).publicKey(), town.nextNumber(signer), Action.NO_EXPIRY, operation);
     }
 
+    /** A wrong forecast comes first, which the follower never sees. */
     private void apply(List<Action> actions) {
+        ledger.prepare(
+                0,
+                ledger.applied().nextRound(),
+                town.nowMillis() + 1_000,
+                List.of(new CheckedEvent(Hash.ZERO, 0, actions.reversed(), List.of())));
         Applied block = town.applyUnchecked(ledger, actions);
         ledger.certify(Town.certified(block));
         BlockBody.of(ledger.blocks(block.header().height(), 1, Long.MAX_VALUE).getFirst())

@@ -134,6 +134,16 @@ class SpaceRecordsTest {
     }
 
     @Test
+    void aPutThatHasExpiredNeitherPaysNorReplaces() {
+        write(ANN, put("a", 0));
+
+        pay(ANN, 30, new RecordWrite.Put("a", 1, new SpaceRecord.Content(new byte[1], town.nowMillis(), false)));
+
+        assertThat(account(ANN).balance()).isEqualTo(Town.BALANCE);
+        assertThat(stored()).containsOnlyKeys("a");
+    }
+
+    @Test
     void withoutRoomNothingIsPaidAndARecordCanStillBeReplaced() {
         write(ANN, put("a", 0));
         town.spendShare(ledger, ANN);

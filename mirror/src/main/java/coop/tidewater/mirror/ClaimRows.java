@@ -98,6 +98,7 @@ final class ClaimRows {
             case Operation.Vote(long payer, Motion.Grant(Mandate.Monthly rent)) ->
                 List.of(new Parties(rent.recipient(), payer));
             case Operation.OfAccess change -> landlordsOf(change.ward(action.signer()));
+            case Operation.SeatBoard elected -> landlordsOf(elected.slate().treasury());
             case Depart departure -> landlordsOf(departure.account());
             default -> List.of();
         };
@@ -130,7 +131,7 @@ final class ClaimRows {
         return () -> {
             Dues all = Dues.ofAnyAge(client, creditor);
             Dues dues = debtor.isEmpty() ? all : all.with(Long.parseLong(debtor));
-            Collection<Due> claims = merged(dues.owedTo(), dues.settled());
+            Collection<Due> claims = merged(dues.receivables().owed(), dues.settled());
             Map<Long, List<Tenancy>> tenants = dues.tenants();
             return () -> {
                 if (accounts.follows(creditor)) {

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.function.Supplier;
 
@@ -28,10 +29,17 @@ record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
                         + Words.time(earlier.receipt().block().header().timeMillis())
                         + ", and nothing new was done beside it:\n  "
                         + Words.of(earlier.action(), earlier.receipt(), unit.get())
+                        + (earlier.action().operation() instanceof WriteRecords writing
+                                        && writing.turn().isPresent()
+                                ? "\nIts values are encrypted, and may differ from yours: see 'commons record get'."
+                                : "")
                         + "\nIf that is the one that you meant, all is well, and its receipt comes with:"
                         + sending(earlier.action())
                         + "\nIf you mean to do the same once more, "
-                        + (earlier.action().credit().isPresent() ? "give another reference, or " : "")
+                        + (earlier.action().credit().isPresent()
+                                        && !(earlier.action().operation() instanceof WriteRecords)
+                                ? "give another reference, or "
+                                : "")
                         + "add --again " + earlier.receipt().position();
             case OutboxException.PaidBefore(StatementLine line) ->
                 "nothing was signed, because your statement shows that you paid the very same on "

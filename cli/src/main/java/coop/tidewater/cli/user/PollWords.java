@@ -4,6 +4,7 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.TallyProof;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.poll.Slate;
@@ -49,6 +50,20 @@ public final class PollWords {
                                         Words.span(Duration.ofSeconds(given.seconds())),
                                         given.quorum()))
                 .orElse("hold no more elections");
+    }
+
+    /** An earlier board may have left either behind, in a space that this one cannot read. */
+    public static List<String> linesOf(Constitution constitution, long timeMillis) {
+        var lines = new ArrayList<String>();
+        if (constitution.bylaws().isPresent()) {
+            lines.add("is to " + of(constitution.bylaws()));
+        }
+        if (timeMillis < constitution.busyUntilMillis()) {
+            lines.add(
+                    "has had an ELECTION called. Unless that is lost or seated already, it can replace the officers until "
+                            + Words.time(constitution.busyUntilMillis()));
+        }
+        return lines;
     }
 
     private static String of(Slate slate) {

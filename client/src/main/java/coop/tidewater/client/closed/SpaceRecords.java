@@ -18,6 +18,7 @@ import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,6 +84,15 @@ public final class SpaceRecords {
         return closed.filter(_ -> !plain.puts().isEmpty())
                 .map(keys -> keys.seal(plain))
                 .orElse(plain);
+    }
+
+    /** Whether a record has the value of a put that its owner has {@linkplain #prepare prepared}. A ciphertext differs each time. */
+    public boolean hasValueOf(RecordWrite.Put prepared, SpaceRecord found) {
+        var asked = new SpaceRecord(found.version(), found.owner(), found.fee(), found.puts(), prepared.content());
+        Optional<byte[]> value = open(prepared.key(), found).value().text();
+        return value.isPresent()
+                && Arrays.equals(
+                        value.get(), open(prepared.key(), asked).value().text().orElse(null));
     }
 
     /** Prepares and submits, and does both again if a closed space's keys change meanwhile. */

@@ -5,6 +5,7 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Version1Forms;
+import coop.tidewater.client.closed.SpaceRecords;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -191,7 +192,6 @@ public record Intention(
                         .isEmpty();
     }
 
-    /** A sealed value never does, since its ciphertext differs each time. */
     private boolean holds(RecordWrite write, long space, LedgerClient client) {
         var query = new Query.OfEntry<>(Sorts.RECORDS, space, write.key());
         return switch (write) {
@@ -203,9 +203,14 @@ public record Intention(
                         query,
                         found -> found.owner() == account
                                 && found.isLiveAt(client.clock().newestBlockMillis())
-                                && Arrays.equals(
-                                        found.content().value(), put.content().value()));
+                                && recordsIn(space, client).hasValueOf(put, found));
         };
+    }
+
+    private SpaceRecords recordsIn(long space, LedgerClient client) {
+        return new SpaceRecords(client, space, account, key, _ -> {
+            throw new IllegalStateException("reading signs nothing");
+        });
     }
 
     private static boolean holds(Motion motion, Access access) {

@@ -23,6 +23,7 @@ record ElectionRules(
         Records records,
         Trees trees,
         Meter meter,
+        Memberships members,
         RollRules rolls,
         PollBook polls,
         AccessRules accessRules,
@@ -38,7 +39,7 @@ record ElectionRules(
         if (access.isLocked()) {
             return Verdict.PAYER_LOCKED;
         }
-        Verdict verdict = bylaws.map(given -> check(treasury, given)).orElse(Verdict.DONE);
+        Verdict verdict = bylaws.map(given -> check(officer, treasury, given)).orElse(Verdict.DONE);
         if (verdict == Verdict.DONE) {
             verdict = accessRules.approve(officer, treasury, new Motion.OfBylaws(bylaws));
         }
@@ -48,10 +49,14 @@ record ElectionRules(
         return verdict;
     }
 
-    private Verdict check(long treasury, Bylaws bylaws) {
-        Optional<Roll> roll = records.spaces()
-                .get(bylaws.space())
-                .flatMap(_ -> rolls.find(bylaws.space(), bylaws.roll(), Roll.Stage.FIXED));
+    private Verdict check(ActingAccount officer, long treasury, Bylaws bylaws) {
+        long space = bylaws.space();
+        // This comes first, so that no stranger learns of a roll from a verdict.
+        if (records.spaces().get(space).isEmpty()
+                || !(members.isIn(officer.number(), space) || rolls.entitles(space, bylaws.roll(), officer))) {
+            return Verdict.NOT_IN_SPACE;
+        }
+        Optional<Roll> roll = rolls.find(space, bylaws.roll(), Roll.Stage.FIXED);
         if (roll.isEmpty()) {
             return Verdict.NO_SUCH_ROLL;
         }
@@ -81,6 +86,11 @@ record ElectionRules(
             return Outcome.of(Verdict.UNFIT_CHANGE);
         }
         long closesMillis = Math.max(electorate.timeMillis() + 1000 * bylaws.seconds(), constitution.notBeforeMillis());
+        // Each change of bylaws can put the next election off further, and no later board could stop one that is
+        // called.
+        if (closesMillis - electorate.timeMillis() > Bylaws.MAX_LENGTH.toMillis()) {
+            return Outcome.of(Verdict.UNFIT_POLL);
+        }
         Outcome outcome = polls.add(
                 voter.number(),
                 new Operation.OpenPoll(

@@ -22,7 +22,7 @@ final class PollRules {
         this.members = members;
         this.rolls = new RollRules(records, trees, meter, electorate.timeMillis());
         this.polls = new PollBook(trees, meter, rolls, electorate.timeMillis());
-        this.elections = new ElectionRules(records, trees, meter, rolls, polls, access, electorate);
+        this.elections = new ElectionRules(records, trees, meter, members, rolls, polls, access, electorate);
     }
 
     Outcome perform(ActingAccount signer, Operation.InPolls operation) {

@@ -73,10 +73,12 @@ final class PollTouches {
     }
 
     /** Twice, since the old bylaws have as many places as the new. */
-    static Stream<Touch> of(Operation.AdoptBylaws asked) {
+    static Stream<Touch> of(long officer, Operation.AdoptBylaws asked) {
         long space = asked.bylaws().map(Bylaws::space).orElse(0L);
         long roll = asked.bylaws().map(Bylaws::roll).orElse(0L);
-        return Stream.concat(ofBylaws(asked.treasury(), space, roll), ofBylaws(asked.treasury(), space, roll));
+        return Stream.concat(
+                Stream.of(at(Sorts.VOTERS, space, RollPage.keyOf(roll, officer)), at(Sorts.MORE_ROLES, officer, true)),
+                Stream.concat(ofBylaws(asked.treasury(), space, roll), ofBylaws(asked.treasury(), space, roll)));
     }
 
     private static Stream<Touch> ofBylaws(long treasury, long space, long roll) {

@@ -56,6 +56,9 @@ record RecordRules(
                         .admits(new Seal(Seal.Purpose.TEXT, asked.turn().orElseThrow()))) {
             return Verdict.KEYS_CHANGED;
         }
+        if (!asked.puts().stream().allMatch(put -> put.content().isLiveAt(timeMillis))) {
+            return Verdict.ALREADY_EXPIRED;
+        }
         long moreBytes = 0;
         for (RecordWrite write : asked.writes()) {
             Optional<SpaceRecord> live = stored.get(write.key()).filter(found -> found.isLiveAt(timeMillis));

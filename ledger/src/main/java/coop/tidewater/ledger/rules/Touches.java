@@ -97,7 +97,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                                 new Motion.Appoint(seating.slate().board())));
             case WriteRecords asked -> ofWriting(signer, asked);
             case Operation.InPolls voting -> PollTouches.of(signer, voting);
-            case Operation.AdoptBylaws asked -> all(PollTouches.of(asked), ofPending(asked.treasury()));
+            case Operation.AdoptBylaws asked -> all(PollTouches.of(signer, asked), ofPending(asked.treasury()));
             case SealedTransfer sealed -> ofAllClaims(sealed.recipient(), signer);
             case ShareReferences share ->
                 find(share.account()).map(_ -> at(Sorts.SHARED_REFERENCES, share.account(), signer)).stream()

@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param seconds how long one is open
  */
 public record Bylaws(long space, long roll, long quorum, long seconds) {
-    private static final Duration MAX_LENGTH = Duration.ofDays(90);
+    public static final Duration MAX_LENGTH = Duration.ofDays(90);
 
     public Bylaws {
         require(quorum >= 2, "an election needs at least two ballots");

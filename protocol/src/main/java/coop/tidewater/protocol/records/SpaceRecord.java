@@ -30,6 +30,10 @@ public record SpaceRecord(long version, long owner, Optional<Fee> fee, int puts,
                     "a record's value has at most 2,000 bytes, and in a closed space 1,936");
         }
 
+        public boolean isLiveAt(long timeMillis) {
+            return expiresMillis == NEVER || timeMillis < expiresMillis;
+        }
+
         public Content with(byte[] other) {
             return new Content(other, expiresMillis, isShared);
         }
@@ -44,7 +48,7 @@ public record SpaceRecord(long version, long owner, Optional<Fee> fee, int puts,
     }
 
     public boolean isLiveAt(long timeMillis) {
-        return content.expiresMillis == Content.NEVER || timeMillis < content.expiresMillis;
+        return content.isLiveAt(timeMillis);
     }
 
     public static SpaceRecord decode(Decoder in) {
