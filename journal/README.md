@@ -339,6 +339,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [790](790-sixteen-nodes-and-the-worst-third.md) Sixteen real nodes against the worst third, both moves, and a second reading of history's tests
 - [693](693-a-wait-for-the-upgrade-that-never-ended.md) A wait for the upgrade that never ended
 - [870](870-a-manual-instead-of-a-notebook.md) A manual instead of a notebook
+- [875](875-a-first-day-with-the-manual.md) A first day with the manual
 
 ## Bugs
 

@@ -13,9 +13,10 @@ final class Deadline implements CommandLine.ITypeConverter<Long> {
     @Override
     public Long convert(String typed) {
         try {
-            LocalDateTime time = typed.contains("T")
-                    ? LocalDateTime.parse(typed)
-                    : LocalDate.parse(typed).plusDays(1).atStartOfDay();
+            String iso = typed.strip().replace(' ', 'T');
+            LocalDateTime time = iso.contains("T")
+                    ? LocalDateTime.parse(iso)
+                    : LocalDate.parse(iso).plusDays(1).atStartOfDay();
             return Math.max(1, time.atZone(ZoneId.systemDefault()).toInstant().toEpochMilli());
         } catch (DateTimeException | ArithmeticException _) {
             throw new CommandLine.TypeConversionException("'" + typed + "' is not a time " + HELP);

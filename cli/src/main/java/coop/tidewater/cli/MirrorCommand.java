@@ -1,10 +1,12 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
 import coop.tidewater.mirror.Mirror;
 import coop.tidewater.mirror.MirrorScope;
 import coop.tidewater.mirror.notify.Notifier;
@@ -129,7 +131,16 @@ final class MirrorCommand implements Task {
                 home.say("Mirroring " + scope + " to " + database + ". Ctrl-C stops it; the same command resumes it.");
                 mirror.follow();
             }
+        } catch (RuntimeException failure) {
+            throw LedgerException.isDenial(failure) ? new CommandException(explain(failure)) : failure;
         }
+    }
+
+    private String explain(Exception trouble) {
+        String remedy = what.accounts.isEmpty()
+                ? ". Give --as an operator's key, or one that was in the node's trusted-readers when the node started"
+                : ". Give --as a key of that account, or of a reader whom it has named with 'commons access reader'";
+        return Words.explain(trouble) + (LedgerException.isDenial(trouble) ? remedy : "");
     }
 
     private static void readWith(Wallet.Key key, MirrorScope scope, LedgerClient client) {
@@ -144,7 +155,7 @@ final class MirrorCommand implements Task {
         Instant now = Instant.now();
         if (now.isAfter(noted.getOrDefault(trouble.getClass(), Instant.EPOCH).plus(QUIET_BETWEEN_NOTES))) {
             noted.put(trouble.getClass(), now);
-            nodes.home().warn(Words.explain(trouble) + "; it will be tried again");
+            nodes.home().warn(explain(trouble) + "; it will be tried again");
         }
     }
 }

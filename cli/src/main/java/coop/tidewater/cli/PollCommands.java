@@ -9,6 +9,7 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Lists;
 import coop.tidewater.client.SpacePolls;
 import coop.tidewater.client.TallyProof;
+import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.Question;
@@ -16,7 +17,6 @@ import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -43,7 +43,7 @@ final class PollCommands {
             throws IOException {
         try (Session session = acting.open()) {
             requireUnencrypted(session, space);
-            voters.draw(acting, session, space);
+            voters.draw(acting, session, space, 0);
         }
     }
 
@@ -86,8 +86,10 @@ final class PollCommands {
         long roll;
         try (Session session = acting.open()) {
             requireUnencrypted(session, space);
-            if (closesMillis <= session.lastReadMillis() || quorum < 0) {
-                throw new CommandException("nothing was sent, because that time has passed, or the quorum is negative");
+            long lengthMillis = closesMillis - session.lastReadMillis();
+            if (lengthMillis <= 0 || lengthMillis > Poll.MAX_LENGTH.toMillis()) {
+                throw new CommandException("nothing was sent, because --until must be within the next "
+                        + Poll.MAX_LENGTH.toDays() + " days");
             }
             // A repeat would draw up another roll, so the outbox would not know it.
             Optional<Map.Entry<Long, Poll>> equal = Lists.of(session.client(), Sorts.POLLS, space)
@@ -99,7 +101,7 @@ final class PollCommands {
                 throw new CommandException("nothing was sent, because you have opened that already, as poll "
                         + equal.get().getKey());
             }
-            roll = givenRoll == null ? voters.draw(acting, session, space) : givenRoll;
+            roll = givenRoll == null ? voters.draw(acting, session, space, quorum) : givenRoll;
         }
         acting.perform(new Operation.OpenPoll(space, roll, question, quorum, closesMillis));
     }
@@ -203,7 +205,7 @@ final class PollCommands {
                     .say(PollWords.of(
                             TallyProof.verify(file, session.client().verifier().network())));
             if (out != null) {
-                Files.write(out, file);
+                WholeFile.publish(out, file);
             }
         }
     }

@@ -42,6 +42,7 @@ final class PruneCommand implements Task {
                 throw new CommandException(advice);
             });
         }
-        home.say("Dropped what was released at the last checkpoint, and is beyond the setting 'history'.");
+        home.say(
+                "Any history that was released by the last checkpoint is cut down to the setting 'history'. To free more, lower that setting.");
     }
 }

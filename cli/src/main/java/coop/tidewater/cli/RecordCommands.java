@@ -105,6 +105,10 @@ final class RecordCommands {
                     List<Long> expected)
             throws IOException {
         List<Long> versions = requireOneEach(expected, keys.size());
+        if (versions.contains(SpaceRecord.ABSENT)) {
+            throw new CommandException(
+                    "no record has version 0. Give --expect the one that 'commons record get' shows");
+        }
         List<RecordWrite> writes = IntStream.range(0, keys.size())
                 .<RecordWrite>mapToObj(place -> new RecordWrite.Delete(keys.get(place), versions.get(place)))
                 .toList();

@@ -31,12 +31,17 @@ final class RollOptions {
         return coop != null || !without.isEmpty();
     }
 
-    long draw(Acting acting, Session session, long space) throws IOException {
+    long draw(Acting acting, Session session, long space, long quorum) throws IOException {
         var polls = new SpacePolls(session.client(), space);
         var accounts = new TreeSet<>(coop == null ? polls.membersOfSpace() : polls.membersOfCoop(coop));
         without.forEach(name -> accounts.remove(acting.wallet().account(name)));
         if (accounts.isEmpty()) {
             throw new CommandException("nothing was sent, because nobody would be on the roll");
+        }
+        if (accounts.size() < quorum) {
+            throw new CommandException(
+                    "nothing was sent, because the quorum is more than the roll of at most %,d. Lower it, or choose other voters with --coop"
+                            .formatted(accounts.size()));
         }
         long roll = polls.draw(accounts, session.member(acting.key(), SpacePolls.partsFor(accounts.size()))::sign);
         Roll drawn = polls.roll(roll).value().orElseThrow();

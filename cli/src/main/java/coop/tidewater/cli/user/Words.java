@@ -27,6 +27,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
@@ -156,10 +157,7 @@ public final class Words {
             case Operation.Invite invite ->
                 "invites " + AccountName.of(invite.member()) + " to space " + invite.space();
             case WriteRecords asked ->
-                "writes "
-                        + asked.writes().stream()
-                                .map(write -> "\"" + harmless(write.key()) + "\"")
-                                .collect(Collectors.joining(", "))
+                asked.writes().stream().map(Words::of).collect(Collectors.joining(", "))
                         + " in space " + asked.space()
                         + asked.fee()
                                 .map(fee -> ", and " + of(new Operation.Transfer(fee.recipient(), fee.amount()), unit))
@@ -195,6 +193,15 @@ public final class Words {
             case Operation.DismissSteward dismiss -> "dismisses the steward " + AccountName.of(dismiss.account());
             case Operation.SetFrozen set -> (set.frozen() ? "freezes " : "unfreezes ") + AccountName.of(set.account());
         };
+    }
+
+    private static String of(RecordWrite write) {
+        String deed = switch (write) {
+            case RecordWrite.Put _ -> "writes";
+            case RecordWrite.Delete _ -> "deletes";
+            case RecordWrite.Expect _ -> "checks";
+        };
+        return deed + " \"" + harmless(write.key()) + "\"";
     }
 
     public static String of(Change change, Unit unit) {

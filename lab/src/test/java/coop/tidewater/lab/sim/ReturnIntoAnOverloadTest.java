@@ -40,7 +40,7 @@ class ReturnIntoAnOverloadTest {
         assertThat(answering.subList(SECONDS - 5, SECONDS)).containsOnly(4L);
     }
 
-    /** They used to hold their shares back for it, which cost everybody seconds. */
+    /** Holding their shares back for it would cost everybody seconds. */
     @Test
     void theOthersDoNotSlowDownForIt() {
         var open = new ArrayList<Long>();

@@ -10,20 +10,17 @@ import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sorts;
-import java.time.Duration;
 import java.util.Optional;
 
 /** Opening polls, counting ballots, and clearing both. */
 record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMillis) {
-    private static final Duration MAX_LENGTH = Duration.ofDays(366);
-
     Outcome open(long convener, Operation.OpenPoll asked) {
         Roll roll = rolls.find(asked.space(), asked.roll(), Roll.Stage.FIXED).orElse(null);
         if (roll == null) {
             return Outcome.of(Verdict.NO_SUCH_ROLL);
         }
         long lengthMillis = asked.closesMillis() - timeMillis;
-        return asked.quorum() > roll.size() || lengthMillis <= 0 || lengthMillis > MAX_LENGTH.toMillis()
+        return asked.quorum() > roll.size() || lengthMillis <= 0 || lengthMillis > Poll.MAX_LENGTH.toMillis()
                 ? Outcome.of(Verdict.UNFIT_POLL)
                 : add(convener, asked, Optional.empty());
     }

@@ -24,6 +24,9 @@ public record Poll(
         long closesMillis,
         Optional<Contest> election,
         Count count) {
+    /** The longest that a question is open. */
+    public static final Duration MAX_LENGTH = Duration.ofDays(366);
+
     /** For so long after it closes, an election that is won can be seated. */
     public static final Duration SEATING = Duration.ofDays(14);
 

@@ -1,0 +1,96 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Transport;
+import coop.tidewater.client.Verifier;
+import coop.tidewater.protocol.proof.Query;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A newcomer's slips with polls, records and the mirror cost nothing, and the message says what to do. */
+@Timeout(300)
+class SlipsTest {
+    private static final LocalDate SOON = LocalDate.now(ZoneOffset.UTC).plusDays(2);
+
+    @Test
+    void eachIsExplained(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("space create Members --as alice");
+            network.succeeds("space create Board --as alice");
+            assertAll(
+                    () -> assertThat(network.fails("poll open 1 Roof? --quorum 2 --as alice --until " + SOON))
+                            .contains("nothing was sent", "quorum"),
+                    () -> assertThat(network.fails(
+                                    "poll open 1 Roof? --quorum 1 --as alice --until " + SOON.plusYears(2)))
+                            .contains("nothing was sent", "366 days"),
+                    () -> assertThat(network.succeeds("poll list 1")).doesNotContain("Roll"),
+                    () -> aReadThatCannotBeEncodedFailsAlone(network),
+                    () -> aTallyGoesIntoANewFolder(network),
+                    () -> aRecordIsReplacedAndDeleted(network),
+                    () -> aMirrorIsToldWhatItsKeyLacks(network, folder));
+        }
+    }
+
+    @Test
+    void aNegativeNumberIsRefusedAtOnce(@TempDir Path folder) {
+        assertThat(List.of("poll show 1 -1", "poll roll 1 --coop -1 --as alice"))
+                .allMatch(
+                        line -> new Terminal(folder).run("none", line).output().contains("digits only"));
+    }
+
+    @Test
+    void aTimeMayFollowItsDayAfterASpace() {
+        assertThat(new Deadline().convert("2027-03-01 18:00")).isEqualTo(new Deadline().convert("2027-03-01T18:00"));
+    }
+
+    private static void aReadThatCannotBeEncodedFailsAlone(SmallNetwork network) throws IOException {
+        var nodes = network.wallet().network();
+        try (var transport = new Transport(1);
+                NodeClient node = transport.connect(nodes.nodes().getFirst(), new Verifier(nodes.id()))) {
+            var before = node.read(new Query.OfCard(0), 0);
+            var negative = node.read(new Query.OfCard(-1), 0);
+            var after = node.read(new Query.OfCard(1), 0);
+            assertThat(before.join().value()).isPresent();
+            assertThat(after.join().value()).isPresent();
+            assertThatThrownBy(negative::join).hasMessageContaining("negative");
+        }
+    }
+
+    private static void aTallyGoesIntoANewFolder(SmallNetwork network) {
+        network.succeeds("poll open 2 Roof? --quorum 1 --as alice --until " + SOON);
+        network.succeeds("poll show 2 1 --out @tallies/roof");
+        assertThat(network.succeeds("verify @tallies/roof")).contains("Roof?");
+    }
+
+    private static void aRecordIsReplacedAndDeleted(SmallNetwork network) {
+        network.succeeds("record put 1 hall Choir --as alice");
+        assertAll(
+                () -> assertThat(network.fails("record put 1 hall Quiz --as alice"))
+                        .contains("--expect"),
+                () -> assertThat(network.fails("record delete 1 shed --expect 0 --as alice"))
+                        .contains("--expect"),
+                () -> assertThat(network.succeeds("record delete 1 hall --expect 1 --as alice"))
+                        .contains("deletes \"hall\""));
+    }
+
+    private static void aMirrorIsToldWhatItsKeyLacks(SmallNetwork network, Path folder) throws IOException {
+        new Wallet(folder.resolve("books")).save(network.wallet().network());
+        var terminal = new Terminal(folder);
+        terminal.succeeds("books", "key new mirror");
+        assertThat(terminal.fails("books", "mirror --coop 0 --once --as mirror"))
+                .contains("trusted-readers");
+        assertThat(terminal.fails("books", "mirror --account 0-98 --once --as mirror --to @one.db"))
+                .contains("access reader");
+    }
+}
