@@ -35,3 +35,11 @@ It was not built. A certificate would show one honest node that can derive the b
 ## A gateway that learns
 
 In the runner each account has a failover policy of its own, even on a co-op's shared connections. One policy for each gateway would soon avoid a liar, and would probably lower the p99 of `liars.json`. It would only make the measure kinder, so it was left.
+
+## The second run
+
+**The questions,** written before the run.
+
+1. Returning nodes now write a snapshot into their memory, and slowed ones ask for blocks in place of events. Neither can be tried at size on one machine. Does `crashes.json` now pass without a stop?
+2. What are the figures of the last code, healthy and with liars, and do their checks end?
+3. What does version 1 have on the same machines? Until now the versions have only been compared across hosts that differ by a factor of two.
