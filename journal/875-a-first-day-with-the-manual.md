@@ -37,7 +37,7 @@ compared with the code, and every identifier that the manual's prose quotes was 
 
 ## Left as it is
 
-- `--receipt` and `--out` replace the file that they name, even a key file, as a shell's `>` does.
+- `--receipt` and `--out` replace the file that they name. They replaced even a key file, which they now refuse.
 - A quorum that fits the list but not the roll, once the ledger has left out treasuries, still leaves an unused roll. So
   does a repeated `poll roll`. `poll clear` returns its memory.
 - `LedgerClient` cannot tell a request that has no encoding from one that a node calls malformed, so it tries other nodes.

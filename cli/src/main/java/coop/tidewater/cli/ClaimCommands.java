@@ -323,7 +323,12 @@ final class ClaimCommands {
     void arrears(
             @Mixin Online online,
             @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account,
-            @Option(names = "--out", paramLabel = "FILE.csv", description = "Save them there, instead.") @Nullable
+            @Option(
+                            names = "--out",
+                            converter = OutputFile.class,
+                            paramLabel = "FILE.csv",
+                            description = "Save them there, instead.")
+                    @Nullable
                     Path out)
             throws IOException {
         try (Session session = online.open()) {

@@ -34,7 +34,11 @@ final class ReceiptCommand implements Task {
     @Parameters(index = "1", paramLabel = "POSITION", description = "The row's position, from the run's results.")
     private long position;
 
-    @Parameters(index = "2", paramLabel = "OUT", description = "Where to save the receipt.")
+    @Parameters(
+            index = "2",
+            paramLabel = "OUT",
+            converter = OutputFile.class,
+            description = "Where to save the receipt.")
     private Path out;
 
     @Override

@@ -10,6 +10,7 @@ import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -47,6 +48,14 @@ class SlipsTest {
         assertThat(List.of("poll show 1 -1", "poll roll 1 --coop -1 --as alice"))
                 .allMatch(
                         line -> new Terminal(folder).run("none", line).output().contains("digits only"));
+    }
+
+    @Test
+    void nothingIsSavedOverAKey(@TempDir Path folder) throws IOException {
+        Path key = Files.writeString(folder.resolve("alice.key"), "secret");
+        assertThat(List.of("pay bob 1 --as alice --receipt ", "statement alice --out ", "member export alice "))
+                .allMatch(line ->
+                        new Terminal(folder).run("none", line + key).output().contains("is a key"));
     }
 
     @Test
