@@ -4,41 +4,77 @@ import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+import static coop.tidewater.replica.Tuning.UNSUBSCRIBED_MILLIS;
+
+import coop.tidewater.replica.peers.LinkEstimate;
 
 /**
  * Whether this node wants its peers' events pushed. A link that is too thin for them stays full of events whose parents never come, and
- * no block gets through. So a node that is left behind on a lagging link follows only the blocks, which are a third shorter, until the
- * link is prompt again or its peers stop without it. Speed only. Times are counted in sweeps, so a pause of this node's is none.
+ * no block gets through. So a node that is left behind on such a link follows only the blocks, which are a third shorter, until the
+ * link is prompt again or its peers stop without it. Times are counted in sweeps, so a pause of this node's is none.
+ *
+ * <p>If it is then needed, it must pull the whole depth of the graph, which takes a round trip for each round. So a node that may be
+ * merely distant goes on listening until the floor should have passed its gap, and never stops for good.
  */
 public final class Subscription {
+    /** What the echoes show. */
+    public enum Link {
+        PROMPT,
+        /** They are late, but no later than usual. */
+        DISTANT,
+        CONGESTED;
+
+        public static Link of(LinkEstimate link) {
+            if (!link.isLagging()) {
+                return PROMPT;
+            }
+            return link.isCongested() ? CONGESTED : DISTANT;
+        }
+    }
+
+    private final int depth;
     private boolean isOn = true;
     private long peersRound = -1;
     private long stillMillis;
     private long behindMillis;
+    private long behindSinceRound;
     private long promptMillis;
-    private long onMillis;
+    private long unchangedMillis;
 
     /** A thin link is prompt too, once it is empty. So each try that fails puts the next one off for longer. */
     private long wantedPromptMillis;
+
+    public Subscription(int depth) {
+        this.depth = depth;
+    }
 
     public boolean isOn() {
         return isOn;
     }
 
     /** @param certifiedRound the newest that an honest peer has certified */
-    public void sweep(long highestRound, long certifiedRound, boolean isLinkLagging) {
+    public void sweep(long highestRound, long certifiedRound, Link link) {
         stillMillis = certifiedRound > peersRound ? 0 : stillMillis + SWEEP_MILLIS;
         peersRound = Math.max(peersRound, certifiedRound);
         boolean mayBeNeeded = stillMillis >= STUCK_MILLIS;
-        behindMillis = isLinkLagging && highestRound < certifiedRound && !mayBeNeeded ? behindMillis + SWEEP_MILLIS : 0;
-        promptMillis = isLinkLagging ? 0 : promptMillis + SWEEP_MILLIS;
-        onMillis = isOn ? onMillis + SWEEP_MILLIS : 0;
-        if (!isOn) {
-            isOn = mayBeNeeded || promptMillis >= wantedPromptMillis;
-        } else if (behindMillis >= SLOW_MILLIS) {
-            isOn = false;
-            wantedPromptMillis =
-                    Math.clamp(onMillis < NEEDED_MILLIS ? 2 * wantedPromptMillis : 0, SLOW_MILLIS / 2, NEEDED_MILLIS);
+        boolean isBehind = isOn && link != Link.PROMPT && highestRound < certifiedRound && !mayBeNeeded;
+        behindSinceRound = behindMillis == 0 ? certifiedRound : behindSinceRound;
+        behindMillis = isBehind ? behindMillis + SWEEP_MILLIS : 0;
+        promptMillis = link == Link.PROMPT ? promptMillis + SWEEP_MILLIS : 0;
+        unchangedMillis += SWEEP_MILLIS;
+        boolean isInVain = link == Link.CONGESTED || certifiedRound - behindSinceRound >= 2L * depth;
+        if (behindMillis >= SLOW_MILLIS && isInVain) {
+            wantedPromptMillis = Math.clamp(
+                    unchangedMillis < NEEDED_MILLIS ? 2 * wantedPromptMillis : 0, SLOW_MILLIS / 2, NEEDED_MILLIS);
+            turn(false);
+        } else if (!isOn
+                && (mayBeNeeded || promptMillis >= wantedPromptMillis || unchangedMillis >= UNSUBSCRIBED_MILLIS)) {
+            turn(true);
         }
+    }
+
+    private void turn(boolean on) {
+        isOn = on;
+        unchangedMillis = 0;
     }
 }

@@ -4,6 +4,10 @@ import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+import static coop.tidewater.replica.Tuning.UNSUBSCRIBED_MILLIS;
+import static coop.tidewater.replica.dag.Subscription.Link.CONGESTED;
+import static coop.tidewater.replica.dag.Subscription.Link.DISTANT;
+import static coop.tidewater.replica.dag.Subscription.Link.PROMPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
@@ -11,23 +15,24 @@ import org.junit.jupiter.api.Test;
 
 class SubscriptionTest {
     private static final int NEVER = 60_000;
+    private static final int DEPTH = 20;
 
-    private final Subscription subscription = new Subscription();
+    private final Subscription subscription = new Subscription(DEPTH);
     private long certifiedRound;
 
     @Test
     void neitherALaggingLinkNorAGapAloneEndsIt() {
-        assertThat(millisUntilItChanges(0, 1, true)).isEqualTo(NEVER);
-        assertThat(millisUntilItChanges(1, 1, false)).isEqualTo(NEVER);
-        assertThat(millisUntilItChanges(1, 1, true)).isEqualTo(SLOW_MILLIS);
+        assertThat(millisUntilItChanges(0, 1, CONGESTED)).isEqualTo(NEVER);
+        assertThat(millisUntilItChanges(1, 1, PROMPT)).isEqualTo(NEVER);
+        assertThat(millisUntilItChanges(1, 1, CONGESTED)).isEqualTo(SLOW_MILLIS);
     }
 
     @Test
     void whenPeersStopItListensWhateverItsLink() {
-        millisUntilItChanges(1, 1, true);
+        millisUntilItChanges(1, 1, CONGESTED);
 
-        assertThat(millisUntilItChanges(1, 0, true)).isEqualTo(STUCK_MILLIS);
-        assertThat(millisUntilItChanges(1, 0, true)).isEqualTo(NEVER);
+        assertThat(millisUntilItChanges(1, 0, CONGESTED)).isEqualTo(STUCK_MILLIS);
+        assertThat(millisUntilItChanges(1, 0, CONGESTED)).isEqualTo(NEVER);
     }
 
     @Test
@@ -35,21 +40,29 @@ class SubscriptionTest {
         assertThat(Stream.generate(this::millisOff).limit(7))
                 .containsExactly(500, 1_000, 2_000, 4_000, 8_000, NEEDED_MILLIS, NEEDED_MILLIS);
 
-        millisUntilItChanges(0, 1, false);
+        millisUntilItChanges(0, 1, PROMPT);
         assertThat(millisOff()).isEqualTo(500);
     }
 
-    private int millisOff() {
-        millisUntilItChanges(1, 1, true);
-        return millisUntilItChanges(1, 1, false);
+    @Test
+    void aDistantNodeListensUntilTheFloorShouldHavePassedItsGapAndAlwaysTriesAgain() {
+        for (int tries = 0; tries < 3; tries++) {
+            assertThat(millisUntilItChanges(1, 1, DISTANT)).isEqualTo((2 * DEPTH + 1) * SWEEP_MILLIS);
+            assertThat(millisUntilItChanges(1, 1, DISTANT)).isEqualTo(UNSUBSCRIBED_MILLIS);
+        }
     }
 
-    private int millisUntilItChanges(int roundsBehind, int roundsPerSweep, boolean isLinkLagging) {
+    private int millisOff() {
+        millisUntilItChanges(1, 1, CONGESTED);
+        return millisUntilItChanges(1, 1, PROMPT);
+    }
+
+    private int millisUntilItChanges(int roundsBehind, int roundsPerSweep, Subscription.Link link) {
         boolean wasOn = subscription.isOn();
         int millis = 0;
         for (; subscription.isOn() == wasOn && millis < NEVER; millis += SWEEP_MILLIS) {
             certifiedRound += roundsPerSweep;
-            subscription.sweep(certifiedRound - roundsBehind, certifiedRound, isLinkLagging);
+            subscription.sweep(certifiedRound - roundsBehind, certifiedRound, link);
         }
         return millis;
     }
