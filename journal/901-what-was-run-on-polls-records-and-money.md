@@ -1,6 +1,6 @@
 # What was run on polls, records and money
 
-[900](900-cheating-at-polls-and-records.md) has what failed. All of this is real, on four cores of a crowded machine, and was run once.
+[900](900-cheating-at-polls-and-records.md) has what failed. All of this is real, on four cores of a crowded machine, and was run once unless it says otherwise.
 
 ## What held
 
@@ -14,7 +14,28 @@ Four private nodes and a mirror ran while five kills went round the nodes. Two c
 - **The state.** All four nodes had one hash, and `commons audit` found nothing on any.
 - **A saved tally** of 2,805 bytes was refused by Java after each of 8,416 flips, cuts and additions, and by TypeScript after a flip in each byte.
 
-`RandomPollsAndRecordsTest` now makes and undoes a wrong forecast before each block. The check from outside did not know which tenants are accepted. With that and 900's rules, a run of 60 s kept every promise, and all 109 planted breaches were caught.
+After the mends the same attempts were made again, with 85 races and five kills, and none of 900's faults came back. `RandomPollsAndRecordsTest` now makes and undoes a wrong forecast before each block. The check from outside did not know which tenants are accepted. With that and 900's rules, a run of 60 s kept every promise, and all 109 planted breaches were caught.
+
+Version 1 also founded a network with a treasury, rents and a space. After the move its members elected a board and booked a slot, and the audit found nothing.
+
+## Times
+
+`polls.benchmark.ts` and `landlord.benchmark.ts`, in seconds, at a load of 120 to 280. A command took 2 to 8 s to start. The large poll also shared its cores with one or two other networks.
+
+| Voters; ballots; records | 10; 11; 496 | 300,000; 5,001; 20,000 |
+|---|---|---|
+| The command opens a poll | 4.0 | 34, and 22 without those networks |
+| It votes; shows the tally; lists the voters; lists the ballots | 6.4; 2.8; 3.4; 4.7 | 3.0; 3.5; 5.1; 3.7 |
+| The page shows the polls; the first ballots; the first records | 0.5; 0.1; 0.2 | 0.4; 0.2; 0.2 |
+| It reviews a poll; opens it | 0.3; 2.2 | 3.2; 9.1 |
+
+Only the drawing of a roll grows. The first large run stopped at voter 5,001, for whom the benchmark has no key.
+
+| Members; tenants | 10; 10 | 10,000; 5,000 | 300,000; 5,000 |
+|---|---|---|---|
+| Collecting, since 776: the command; the page | 3.3; 1.3 | 8.9; 4.5 | 7.8; 7.5 |
+| Arrears: the command; the page | 2.0; 0.1 | 3.6; 1.3 | 3.3; 1.4 |
+| The command accepts an invoice; pays a part; forgives; refunds | 3.6; 3.5; 3.7; 3.2 | 4.6; 3.5; 4.3; 4.2 | 5.9; 6.4; 4.9; 4.7 |
 
 ## The changed tests, read again
 

@@ -7,7 +7,7 @@ import { Person, PHONE } from "./person.ts";
 
 const PUTS_AT_ONCE = 8;
 const FIRST_VOTER = 4;
-const MOST_BALLOTS = 30_000;
+const MOST_BALLOTS = 5_000;
 const BALLOTS_AT_ONCE = 250;
 
 async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
@@ -32,7 +32,7 @@ async function fill(member: Member, count: number): Promise<void> {
   await Promise.all(Array.from({ length: 50 }, lane));
 }
 
-/** The crowd has that member's key. */
+/** The first 5,000 of the crowd have that member's key. */
 async function castBallots({ client, key }: Member, count: number): Promise<void> {
   const queue = Array(Math.ceil(count / BALLOTS_AT_ONCE)).keys();
   const ballotOf = (voter: number) =>
