@@ -7,6 +7,7 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.wire.Decoder;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -37,6 +38,9 @@ final class SkippedBlocks {
 
     /** Up to here it has left out blocks that were released, perhaps since the last checkpoint. An audit goes by it. */
     private long forgoneHeight;
+
+    /** By a gap's last height. */
+    private final Map<Long, AmbiguousBlocks> ambiguous = new HashMap<>();
 
     private long savedSegments;
     private long unsavedBlocks;
@@ -95,13 +99,16 @@ final class SkippedBlocks {
             if (first > last) {
                 save(last + 1, last);
                 gaps.remove(last);
+                ambiguous.remove(last);
                 vault.disk().sync(() -> {});
             } else {
                 gaps.put(last, first);
                 if (isSaveDue()) {
                     save(first, last);
                 }
-                return Optional.of(new Gap(first, last, blocksLeft()));
+                return Optional.of(ambiguous
+                        .computeIfAbsent(last, end -> new AmbiguousBlocks(vault.history(), end, this::isHeld))
+                        .firstIn(new Gap(first, last, blocksLeft())));
             }
         }
         return Optional.empty();

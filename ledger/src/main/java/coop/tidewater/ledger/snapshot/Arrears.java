@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.snapshot;
 
+import coop.tidewater.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -11,11 +12,16 @@ public record Arrears(Optional<Gap> gap, Optional<Unlined> lines, boolean lacksP
     public static final Arrears UNKNOWN = new Arrears(Optional.empty(), Optional.empty(), true);
 
     /**
-     * The oldest blocks that a snapshot took the ledger past, and that it has yet to fetch.
+     * Blocks that a snapshot took the ledger past, and that it is to fetch next.
      *
      * @param blocksLeft here and after these
+     * @param hash of its only block, if a certificate cannot show that block to be of this history
      */
-    public record Gap(long firstHeight, long lastHeight, long blocksLeft) {}
+    public record Gap(long firstHeight, long lastHeight, long blocksLeft, Optional<Hash> hash) {
+        public Gap(long firstHeight, long lastHeight, long blocksLeft) {
+            this(firstHeight, lastHeight, blocksLeft, Optional.empty());
+        }
+    }
 
     /**
      * The newest few blocks that the ledger has fetched, and whose lines it cannot write until it is told where the accounts' chains stood

@@ -124,8 +124,22 @@ final class EpochChain {
                         .isPresent();
     }
 
-    /** The proved end of an epoch, if the ledger has gone as far without it. Only a rescue can do that. */
+    /** A {@linkplain #rivalEnd rival end}, once an honest peer is beyond it. A second rescue may have given it up for the ledger's blocks. */
     Optional<BlockHeader> missedEnd() {
+        return rivalEnd().filter(end -> isLedgerAbandoned
+                || proved.changes().stream().skip(end.epoch()).anyMatch(change -> hasAnHonestSeatBeyond(end, change.next())));
+    }
+
+    private boolean hasAnHonestSeatBeyond(BlockHeader end, Roster roster) {
+        long beyond = peers.epochsNamedBy(roster).entrySet().stream()
+                .filter(named -> named.getKey().number() > end.epoch() && proved.contains(named.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        return beyond > roster.tolerated();
+    }
+
+    /** The proved end of an epoch, if the ledger has gone as far without it. Only a rescue can do that. */
+    Optional<BlockHeader> rivalEnd() {
         OptionalLong parting = isLedgerAbandoned ? certifier.lineage().partsFrom(proved) : OptionalLong.empty();
         return proved().endOf(parting.orElse(certifier.roster().epoch()))
                 .map(change -> change.lastBlock().header())

@@ -59,10 +59,15 @@ public final class GapFiller {
         if (isNext(height) && !handedOver.contains(height)) {
             Block block = Decoder.whole(answer, Block::decode);
             MalformedException.require(
-                    block.header().height() == height && certifier.fetchedSkipped(block),
+                    block.header().height() == height && hasTheNamedHash(block) && certifier.fetchedSkipped(block),
                     "not the block that was asked for");
             handedOver.add(height);
         }
+    }
+
+    private boolean hasTheNamedHash(Block block) {
+        return gap.flatMap(Gap::hash).stream()
+                .allMatch(hash -> hash.equals(block.header().hash(certifier.committee().network())));
     }
 
     public Optional<String> waitingFor() {

@@ -40,6 +40,20 @@ class GapFillerTest {
         filler.receive(HEIGHT, bytesOf(restart));
     }
 
+    @Test
+    void norIsACertifiedBlockWithAnotherHashThanTheLedgerNames() {
+        var node = new TestNode(4);
+        Certifier certifier = BlockSyncTest.certifierOf(node);
+        var filler = new GapFiller(certifier, new Downloader(node.peers, node, 1 << 20));
+        Block named = block(Optional.empty());
+        Hash hash = named.header().hash(certifier.committee().network());
+        filler.need(Optional.of(new Arrears.Gap(HEIGHT, HEIGHT, 1, Optional.of(hash))));
+
+        assertThatThrownBy(() -> filler.receive(HEIGHT, bytesOf(block(Optional.of(Hash.ZERO)))))
+                .isInstanceOf(MalformedException.class);
+        filler.receive(HEIGHT, bytesOf(named));
+    }
+
     private static Block block(Optional<Hash> nextRoster) {
         Hash none = Hash.ZERO;
         byte[] body = new BlockBody(List.of(), List.of(), Optional.empty()).bytes();

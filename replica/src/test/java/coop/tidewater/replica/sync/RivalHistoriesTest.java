@@ -111,6 +111,19 @@ class RivalHistoriesTest {
         assertThat(chain.sweep(true)).containsExactly(rescued.newest());
     }
 
+    /** A second rescue, from a later disk, may have given that restart up and kept this ledger's blocks. */
+    @Test
+    void aRestartBelowItsLedgerCountsOnlyOnceAnHonestPeerIsBeyondIt() {
+        certifier.resumeAt(blockInPlaceOf(endOf(rescued)), common);
+        chain.receive(1, 3, rescued.changes());
+
+        hear(rescued, 1, 2);
+        assertThat(chain.missedEnd()).isEmpty();
+
+        hear(handedOver(rescued, 2), 1, 2, 3);
+        assertThat(chain.missedEnd()).contains(endOf(rescued));
+    }
+
     @Test
     void itAnswersClientsOnlyOnceASupermajorityNamesItsEpoch() {
         Lineage own = handedOver(common, 1);
@@ -188,6 +201,12 @@ class RivalHistoriesTest {
 
     private static BlockHeader endOf(Lineage lineage) {
         return lineage.changes().getLast().lastBlock().header();
+    }
+
+    private static BlockHeader blockInPlaceOf(BlockHeader end) {
+        Hash none = Hash.ZERO;
+        return new BlockHeader(
+                end.height(), end.epoch(), 0, end.position(), 0, 0, none, none, none, none, none, Optional.empty());
     }
 
     private Lineage handedOver(Lineage from, int times) {
