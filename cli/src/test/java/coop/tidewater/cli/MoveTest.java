@@ -25,6 +25,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +76,22 @@ class MoveTest {
         stop();
 
         assertThat(dataOf(0)).isNotEmpty().isEqualTo(before);
+    }
+
+    /** A network that was founded in version 1 has its nodes look at the manifest before every start, for good. */
+    @Test
+    void aNodeThatHasMovedSetsALedgerWithADamagedManifestAside() throws Exception {
+        unpack(Moment.VOTED);
+        Path ledger = old.node(0).data().resolve("ledger");
+        Path manifest = ledger.resolve(Files.readString(ledger.resolve("CURRENT")).strip());
+        byte[] bytes = Files.readAllBytes(manifest);
+        bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("CHECKPOINT")] ^= 1;
+        Files.write(manifest, bytes);
+
+        startProcess(0);
+
+        awaitOutput(0, "the ledger is kept in");
+        assertThat(old.node(0).data().resolve("ledger-damaged")).isNotEmptyDirectory();
     }
 
     @Test

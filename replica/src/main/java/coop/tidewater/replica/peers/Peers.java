@@ -140,6 +140,11 @@ public final class Peers {
                 : connected().toList();
     }
 
+    /** Those of them that say that they are in that very epoch. */
+    public List<Peer> sourcesIn(EpochId epoch) {
+        return sources().stream().filter(peer -> peer.epoch.equals(epoch)).toList();
+    }
+
     private Stream<Peer> connected() {
         return Stream.concat(seated.stream(), unseated.stream());
     }

@@ -72,6 +72,7 @@ public final class Downloader {
     private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
     private final TokenBucket downlink = new TokenBucket();
     private boolean isHeldBack;
+    private Predicate<Peer> epochSources = _ -> true;
     private long snapshotHeight;
 
     /** @param blockRoomBytes for the blocks that are on their way. A longer one cannot be fetched, and is skipped by a snapshot */
@@ -86,12 +87,16 @@ public final class Downloader {
         snapshotHeight = height;
     }
 
+    void takeEpochsFrom(Predicate<Peer> sources) {
+        epochSources = sources;
+    }
+
     private Predicate<Peer> holdersOf(Message.Request request) {
         return switch (request) {
             case Message.AskBlock block -> peer -> peer.height() >= block.height();
             case Message.AskSkipped block -> peer -> peer.height() >= block.height();
             case Message.AskChains chains -> peer -> peer.height() >= chains.lastHeight();
-            case Message.AskEpochs epochs -> peer -> peer.epoch() > epochs.fromEpoch();
+            case Message.AskEpochs epochs -> epochSources.and(peer -> peer.epoch() > epochs.fromEpoch());
             case Message.AskPiece piece
             when piece.id().kind() != PieceId.Kind.POSTS -> peer -> peer.height() >= snapshotHeight;
             case Message.AskPiece _, Message.AskOffer _, Message.AskAddresses _, Message.AskHistory _ -> _ -> true;

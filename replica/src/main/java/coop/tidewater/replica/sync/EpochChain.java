@@ -38,7 +38,7 @@ final class EpochChain {
         this.downloader = downloader;
         this.certifier = certifier;
         this.peers = peers;
-        this.rival = new RivalSearch(downloader);
+        this.rival = new RivalSearch(downloader, peers);
         this.proved = certifier.lineage();
     }
 
@@ -100,7 +100,7 @@ final class EpochChain {
     void receive(int peer, long fromEpoch, List<EpochChange> answer) {
         proved = extend(proved(), answer);
         boolean isOfUse =
-                rival.awaits(fromEpoch) ? rival.receive(lineage -> extend(lineage, answer)) : newestEpoch() > fromEpoch;
+                rival.awaits(fromEpoch) ? !rival.listensTo(peers.get(peer)) || rival.receive(lineage -> extend(lineage, answer)) : newestEpoch() > fromEpoch;
         if (!isOfUse) {
             downloader.report(peer, Offence.FORGED_ANSWER);
         }

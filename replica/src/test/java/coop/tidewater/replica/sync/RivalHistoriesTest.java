@@ -33,6 +33,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node of seven, of which two may lie, starts among peers whose history is not its own. */
 class RivalHistoriesTest {
@@ -109,6 +110,23 @@ class RivalHistoriesTest {
         hear(rescued, 1, 2, 3);
 
         assertThat(chain.sweep(true)).containsExactly(rescued.newest());
+    }
+
+    /** What the honest answer does not fit the lost epoch, so they are suspects, and the liar is the source that it prefers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evenIfTheLiarGoesOnShowingThemAndTheTrueOnesGoFurther(boolean liarNamesTheTrueEpoch) {
+        startOn(common);
+        Lineage lost = handedOver(common, 1);
+        Lineage further = handedOver(rescued, 1);
+        hear(liarNamesTheTrueEpoch ? further : lost, 6);
+        histories.put(6, lost);
+        chain.receive(6, 3, lost.changes());
+        List.of(1, 2, 3).forEach(peer -> chain.receive(peer, 4, further.changes()));
+
+        hear(further, 1, 2, 3);
+
+        assertThat(chain.sweep(true)).endsWith(further.newest());
     }
 
     /** A second rescue, from a later disk, may have given that restart up and kept this ledger's blocks. */
