@@ -8,6 +8,7 @@ import {
   Genesis,
   genesisHeader,
   Header,
+  idAfterVersion1,
   NEWEST_VERSION,
   networkId,
   networkIdOfEncoded,
@@ -177,7 +178,7 @@ export class Verifier {
         "roster",
         `it says that a rescue has given up what this client has seen, and the nodes that the client knows do not vouch for that. Ask the operators whether their restart is ${theirs.at(-1)}`,
       );
-      for (const left of own) this.#leftBranches.add(left);
+      for (const left of this.restartsFrom(BigInt(parting))) this.#leftBranches.add(toHex(this.#idAfter(left).hash));
     }
     this.#believe([...rival.#changes]);
   }
@@ -259,7 +260,7 @@ export class Verifier {
       return seat.blockKey;
     });
     prove(keys.length >= supermajority(seats.length), "signers", "too few of the nodes signed it");
-    const epochId = start ? blockHash(this.network, start) : this.network;
+    const epochId = roster.version === 1n ? this.network : this.#idAfter(start).hash;
     const isSigned = this.#keys.signed(
       keys,
       shareMessage(roster, epochId, blockHash(this.network, header)),
@@ -342,7 +343,13 @@ export class Verifier {
   }
 
   #idAfter(end: Header | undefined): EpochId {
-    return end ? { number: end.epoch + 1n, hash: blockHash(this.network, end) } : { number: 0n, hash: this.network };
+    if (!end) return { number: 0n, hash: this.network };
+    const number = end.epoch + 1n;
+    if (this.roster(0n).version > 1n || this.roster(end.epoch).version > 1n) {
+      return { number, hash: blockHash(this.network, end) };
+    }
+    const ends = Array.from({ length: Number(number) }, (_, at) => blockHash(this.network, this.#endOf(at) as Header));
+    return { number, hash: ends.reduce((id, last) => idAfterVersion1(id, last), this.network) };
   }
 
   #restartHashesFrom(epoch: number): string[] {

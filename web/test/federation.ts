@@ -11,6 +11,7 @@ import {
   type Genesis,
   genesisHeader,
   type Header,
+  idAfterVersion1,
   networkId,
   type Roster,
   rosterHash,
@@ -230,7 +231,8 @@ export class Federation {
     start: Header | undefined = roster.epoch > 0n ? this.#endBefore(roster) : undefined,
   ): CertifiedHeader {
     const secret = indices.reduce((sum, index) => fields.Fr.add(sum, secretOf(roster.seats[index]?.id ?? 0n)), 0n);
-    const epochId = start ? blockHash(this.network, start) : this.network;
+    const end = start ? blockHash(this.network, start) : this.network;
+    const epochId = start && this.roster.version === 1n ? idAfterVersion1(this.network, end) : end;
     const message = shareMessage(roster, epochId, blockHash(this.network, header));
     const signature = shortSignatures.hash(message, BLS_CIPHERSUITE).multiply(secret).toBytes();
     const bytesOfBits = upTo((Math.max(...indices) >> 3) + 1);

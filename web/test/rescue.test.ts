@@ -9,7 +9,7 @@ import { after, mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Action, Outcome } from "../src/actions.ts";
 import { blockHash, CertifiedHeader, type EpochChange, type Header, rosterHash } from "../src/blocks.ts";
-import { hash } from "../src/crypto.ts";
+import { hash, labelledHash } from "../src/crypto.ts";
 import { ShortPath } from "../src/feed.ts";
 import { Frame, TaggedRequest } from "../src/frames.ts";
 import { Client, feed, fromHex, queries, toHex, Verifier } from "../src/index.ts";
@@ -202,4 +202,18 @@ test("a position that version 1 kept binds until a rescue takes it back", async 
 
   await refuses(lagging, /behind/);
   assert.equal(await read(rescued), 120n);
+});
+
+test("the first epoch of version 2 names every end in version 1, whose certificates would hold after an abandoned one", async () => {
+  const old = new Federation(rosterOf(0n, upTo(4), 1n));
+  const [second, moved] = [rosterOf(1n, upTo(4), 1n), rosterOf(2n, upTo(4))];
+  const move = old.header({ epoch: 1n, height: 9n, nextRoster: rosterHash(moved) });
+  const changes = [old.handOver(second), { last: old.certify(move, second), next: moved }];
+  const verifier = new Verifier(old.network);
+
+  await verifier.checkLineage({ genesis: old.genesis, changes }, 2n);
+
+  const ends = changes.map(({ last }) => blockHash(old.network, last.header));
+  const expected = ends.reduce((id, end) => labelledHash("commons/epoch/2", id, end), old.network);
+  assert.equal(toHex(verifier.epochId.hash), toHex(expected));
 });

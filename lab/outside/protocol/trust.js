@@ -17,8 +17,8 @@ export class Trust {
     const zeros = (length) => Buffer.alloc(length);
     this.network = sha256(text('commons/genesis/1'), genesisBytes);
     this.rosters = [roster];
-    /** For each epoch, the header that ended the one before. Its hash is the epoch's id. */
-    this.starts = [{ hash: this.network, height: 0 }];
+    /** For each epoch, the header that ended the one before, with the epoch's id. */
+    this.starts = [{ hash: this.network, id: this.network, height: 0 }];
     this.#genesisHeader = join(zeros(5), varint(time), zeros(32), fromHex(sha256()), zeros(32), fromHex(stateRoot), zeros(32), octet(0));
   }
 
@@ -37,7 +37,8 @@ export class Trust {
     demand(header.nextRoster === sha256(text('commons/roster/1'), encoded), 'a roster does not follow');
     demand(next.version >= this.rosters[header.epoch].version, 'the version falls');
     this.rosters[next.epoch] ??= next;
-    this.starts[next.epoch] ??= header;
+    const id = this.rosters[header.epoch].version === 1 ? sha256(text('commons/epoch/2'), fromHex(this.starts[header.epoch].id), fromHex(header.hash)) : header.hash;
+    this.starts[next.epoch] ??= { ...header, id };
     demand(this.starts[next.epoch].hash === header.hash, 'an epoch has two ends');
     return header;
   }
@@ -49,7 +50,7 @@ export class Trust {
     if (header.height <= start.height || (header.height >= end?.height && hash !== end.hash)) return false;
     const indices = shapes.setBits(signers);
     if (signers.at(-1) === 0 || indices.at(-1) >= seats.length || indices.length < supermajority(seats.length)) return false;
-    const message = this.rosters[header.epoch].version === 1 ? hash : sha256(text('commons/share/2'), fromHex(start.hash), fromHex(hash));
+    const message = this.rosters[header.epoch].version === 1 ? hash : sha256(text('commons/share/2'), fromHex(start.id), fromHex(hash));
     const check = () => aggregateHolds(indices.map((index) => seats[index].blockKey), message, signature);
     const first = this.#firstChecks.get(hash);
     if (first && (await first)) return Math.random() >= RECHECKED_SHARE || check();

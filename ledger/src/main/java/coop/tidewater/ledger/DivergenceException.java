@@ -1,6 +1,7 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Lineage;
 import java.util.OptionalLong;
 
 /** The network certified another block than this node computed. The node must stop answering. */
@@ -34,12 +35,15 @@ public final class DivergenceException extends RuntimeException {
         this.firstGivenUpHeight = firstGivenUpHeight;
     }
 
-    /** For a ledger that holds certified blocks which a rescue went on without. */
-    public static DivergenceException abandoned(BlockHeader own, BlockHeader end) {
+    /** For a ledger that holds certified blocks which a rescue went on without. They begin at its own restart, if that is a lower one. */
+    public static DivergenceException abandoned(BlockHeader own, Lineage ownLineage, BlockHeader end) {
+        long first = ownLineage.endOf(end.epoch()).stream()
+                .mapToLong(ownEnd -> ownEnd.lastBlock().header().height())
+                .reduce(end.height(), Math::min);
         return new DivergenceException(
-                "a rescue has given up this node's blocks " + end.height() + " to " + own.height(),
+                "a rescue has given up this node's blocks " + first + " to " + own.height(),
                 end.nextEpoch(),
-                end.height(),
+                first,
                 true,
                 own.nextEpoch() > end.epoch());
     }

@@ -15,6 +15,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
@@ -24,7 +25,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A ledger has skipped ten blocks, of a network that was founded in version 1. */
+/** Rescues in a network that was founded in version 1. Each epoch has three blocks. */
 class AmbiguousBlocksTest {
     private final List<Seat> seats = IntStream.range(0, 4).mapToObj(id -> Town.candidate(id, "node").seat()).toList();
     private final MemoryStore store = new MemoryStore();
@@ -33,7 +34,7 @@ class AmbiguousBlocksTest {
     private final List<EpochChange> changes = new ArrayList<>();
 
     @Test
-    void thoseFromARescueUnderVersion1UntilTheMoveAreAskedForByTheirHashes() {
+    void skippedBlocksFromARescueUnderVersion1UntilTheMoveAreAskedForByTheirHashes() {
         addEpoch(true, Version.FIRST);
         addEpoch(false, Version.FIRST);
         addEpoch(false, Version.oldest());
@@ -48,6 +49,31 @@ class AmbiguousBlocksTest {
         addEpoch(true, Version.oldest());
 
         assertThat(heightsAskedForByHash()).isEmpty();
+    }
+
+    /** Version 1's certificate of the second end holds after either restart. */
+    @Test
+    void aLineageWithAnAbandonedRestartUnderTheTrueMoveLeadsToAnotherEpoch() {
+        addEpoch(true, Version.FIRST);
+        EpochChange abandoned = changes.removeLast();
+        addEpoch(true, Version.FIRST);
+        addEpoch(false, Version.oldest());
+
+        Lineage spliced = Lineage.of(genesis).then(List.of(abandoned, changes.getLast()));
+
+        assertThat(spliced.id()).isNotEqualTo(Lineage.of(genesis).then(changes).id());
+    }
+
+    @Test
+    void aLedgerOnAnAbandonedRestartHasLostAllFromThereAndNotOnlyFromTheTrueOne() {
+        addEpoch(true, Version.oldest());
+        Lineage own = Lineage.of(genesis).then(List.of(changes.removeLast()));
+        addEpoch(true, Version.oldest());
+        BlockHeader trueRestart = blocks.getLast().header();
+        addBlock(false, Optional.empty());
+
+        assertThat(DivergenceException.abandoned(blocks.getLast().header(), own, trueRestart).firstGivenUpHeight())
+                .hasValue(3);
     }
 
     private List<Long> heightsAskedForByHash() {

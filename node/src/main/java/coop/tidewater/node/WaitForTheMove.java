@@ -75,8 +75,7 @@ final class WaitForTheMove {
      * on the disk. Until this returns the ledger is still version 1's, so a node that is killed meanwhile comes here again.
      */
     private void carryOver() throws IOException {
-        boolean hasLedger = V1Ledger.isIn(data.ledger()) || DataFolder.hasLedger(config.dataFolder());
-        if (hasLedger && triesCarryingOver()) {
+        if (triesCarryingOver()) {
             data.raiseVersion(Version.oldest());
         } else if (Version.isRetired(data.version())) {
             for (int questions = QUESTIONS_BEFORE_WARNING;
@@ -88,10 +87,11 @@ final class WaitForTheMove {
         }
     }
 
-    /** Says whether the ledger is this release's now. */
+    /** Says whether there is a ledger, and it is this release's now. */
     private boolean triesCarryingOver() throws IOException {
         try {
-            return data.carryOver(genesis, this::takeToTheEnd);
+            boolean hasLedger = V1Ledger.isIn(data.ledger()) || DataFolder.hasLedger(config.dataFolder());
+            return hasLedger && data.carryOver(genesis, this::takeToTheEnd);
         } catch (StoreException | UnprovedException e) {
             // The node finds the same as it starts, and knows what to do about it.
             LOG.log(WARNING, "its ledger is not carried over yet: " + e.getMessage());

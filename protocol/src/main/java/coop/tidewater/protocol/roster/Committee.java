@@ -46,9 +46,11 @@ public final class Committee {
 
     /** That of the block after this one of its own: another only if the block ends the epoch. It checks no certificate. */
     public Committee after(BlockHeader block, Roster next) {
-        return block.endsEpoch()
-                ? new Committee(network, EpochId.after(block, network), next, block.isRestart() ? null : this)
-                : this;
+        if (!block.endsEpoch()) {
+            return this;
+        }
+        EpochId begun = roster.version() == Version.FIRST ? id.afterVersion1(block, network) : EpochId.after(block, network);
+        return new Committee(network, begun, next, block.isRestart() ? null : this);
     }
 
     public Hash network() {

@@ -23,6 +23,17 @@ public record EpochId(long number, Hash hash) {
         return new EpochId(end.nextEpoch(), end.hash(network));
     }
 
+    /**
+     * The same after an epoch of version 1, which is this one. Its certificates name no identity, so its end would also pass after an
+     * abandoned beginning. The next identity therefore covers this one.
+     */
+    EpochId afterVersion1(BlockHeader end, Hash network) {
+        var out = new Encoder().text("commons/epoch/2");
+        hash.encode(out);
+        end.hash(network).encode(out);
+        return new EpochId(end.nextEpoch(), Hash.of(out));
+    }
+
     public static EpochId decode(Decoder in) {
         return new EpochId(in.varint(), Hash.decode(in));
     }
