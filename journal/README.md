@@ -320,6 +320,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Other checks
 
+- [912](912-old-signatures-on-real-nodes.md) Old signatures of every kind, offered to real nodes after rescues and the move
 - [110](110-a-checker-that-shares-nothing.md) A checker that shares nothing
 - [121](121-fuzzing-with-three-rules.md) Fuzzing with three rules
 - [152](152-each-mutant-names-its-test.md) Each planted bug names its test
@@ -490,6 +491,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [known-3](known-3-an-enemy-that-reads-and-delays.md) An enemy that both reads tickets and delays honest witnesses keeps an election open. Open
 - [known-4](known-4-the-long-run.md) A member whose copies were all repeats was never served in an overload
 - [known-5](known-5-seeds-that-fail-p6.md) Random seeds failed P6 now and then
+- [known-6](known-6-abandoned-blocks-of-version-1.md) Blocks of an epoch that a rescue under version 1 abandoned still verify. Open
 - [ledger-1](ledger-1-locked-guardians.md) One guardian's key locked two accounts for good
 - [ledger-2](ledger-2-two-officers.md) A treasury with two officers lost its credits with one phone
 - [ledger-3](ledger-3-many-posts.md) Every node ran out of memory at 2^30 pages of posts

@@ -15,10 +15,13 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Transaction;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -85,9 +88,24 @@ final class Sending {
                         receipt,
                         own.or(() -> SealedReferences.open(session.client(), transaction, receipt)));
         home.say(Words.of(whole));
-        Path file = Objects.requireNonNullElse(
-                namedFile, home.wallet().path().resolve("receipts").resolve(receipt.position() + ".receipt"));
+        Path file = namedFile != null ? namedFile : fileIn(home.wallet().path().resolve("receipts"), receipt.position(), transaction.id());
         WholeFile.publish(file, whole.bytes());
         home.say("The receipt is verified, and saved in " + file);
+    }
+
+    /** A rescue gives positions out again, and the receipt that it has undone may be the member's only proof of the loss. */
+    static Path fileIn(Path receipts, long position, Hash transaction) throws IOException {
+        Path usual = receipts.resolve(position + ".receipt");
+        return holdsAnother(usual, transaction)
+                ? receipts.resolve(position + "-" + transaction.toString().substring(0, 16) + ".receipt")
+                : usual;
+    }
+
+    private static boolean holdsAnother(Path file, Hash transaction) throws IOException {
+        try {
+            return !ReceiptFile.fromBytes(Files.readAllBytes(file)).transaction().id().equals(transaction);
+        } catch (NoSuchFileException | MalformedException noReceipt) {
+            return false;
+        }
     }
 }

@@ -412,6 +412,16 @@ class Version1DataTest {
         }
     }
 
+    @Test
+    void aSavedReceiptIsNotOverwrittenByAnotherAtItsPosition() throws IOException {
+        Version1Folder old = unpack(Moment.RESCUED);
+        Path receipts = old.path().resolve("receipts");
+        Hash saved = old.receipts().getFirst().transaction().id();
+
+        assertThat(Sending.fileIn(receipts, 1, saved)).hasFileName("1.receipt");
+        assertThat(Sending.fileIn(receipts, 1, Hash.ZERO)).doesNotExist();
+    }
+
     /** The manifest says which version a store is of. */
     @ParameterizedTest
     @CsvSource({"false, leveldb", "false, CHECKPOINT", "true, leveldb", "true, CHECKPOINT", "true, FORMAT_2"})
