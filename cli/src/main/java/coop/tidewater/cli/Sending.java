@@ -88,7 +88,9 @@ final class Sending {
                         receipt,
                         own.or(() -> SealedReferences.open(session.client(), transaction, receipt)));
         home.say(Words.of(whole));
-        Path file = namedFile != null ? namedFile : fileIn(home.wallet().path().resolve("receipts"), receipt.position(), transaction.id());
+        Path file = namedFile != null
+                ? namedFile
+                : fileIn(home.wallet().path().resolve("receipts"), receipt.position(), transaction.id());
         WholeFile.publish(file, whole.bytes());
         home.say("The receipt is verified, and saved in " + file);
     }
@@ -103,7 +105,10 @@ final class Sending {
 
     private static boolean holdsAnother(Path file, Hash transaction) throws IOException {
         try {
-            return !ReceiptFile.fromBytes(Files.readAllBytes(file)).transaction().id().equals(transaction);
+            return !ReceiptFile.fromBytes(Files.readAllBytes(file))
+                    .transaction()
+                    .id()
+                    .equals(transaction);
         } catch (NoSuchFileException | MalformedException noReceipt) {
             return false;
         }

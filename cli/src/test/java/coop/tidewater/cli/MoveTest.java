@@ -83,7 +83,8 @@ class MoveTest {
     void aNodeThatHasMovedSetsALedgerWithADamagedManifestAside() throws Exception {
         unpack(Moment.VOTED);
         Path ledger = old.node(0).data().resolve("ledger");
-        Path manifest = ledger.resolve(Files.readString(ledger.resolve("CURRENT")).strip());
+        Path manifest =
+                ledger.resolve(Files.readString(ledger.resolve("CURRENT")).strip());
         byte[] bytes = Files.readAllBytes(manifest);
         bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("CHECKPOINT")] ^= 1;
         Files.write(manifest, bytes);

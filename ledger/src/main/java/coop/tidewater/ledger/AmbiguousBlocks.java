@@ -33,16 +33,21 @@ final class AmbiguousBlocks {
 
     private void findBelow(BlockHeader last) {
         Lineage lineage = history.lineageAfter(last);
-        restartHeight = firstEnd(lineage, change -> change.isRestart() && change.next().version() == Version.FIRST)
+        restartHeight = firstEnd(
+                        lineage, change -> change.isRestart() && change.next().version() == Version.FIRST)
                 .map(BlockHeader::height)
                 .orElse(Long.MAX_VALUE);
-        BlockHeader newest = firstEnd(lineage, change -> change.next().version() > Version.FIRST).orElse(last);
+        BlockHeader newest = firstEnd(lineage, change -> change.next().version() > Version.FIRST)
+                .orElse(last);
         height = newest.height();
         hash = newest.hash(lineage.genesis().hash());
     }
 
     private static Optional<BlockHeader> firstEnd(Lineage lineage, Predicate<EpochChange> isSought) {
-        return lineage.changes().stream().filter(isSought).findFirst().map(change -> change.lastBlock().header());
+        return lineage.changes().stream()
+                .filter(isSought)
+                .findFirst()
+                .map(change -> change.lastBlock().header());
     }
 
     /** The one to fetch next, or the whole gap once that lacks none of these. */

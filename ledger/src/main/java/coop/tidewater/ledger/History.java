@@ -181,7 +181,8 @@ final class History {
         OptionalLong parting = lineageAfter(newest).partsFrom(ofSnapshot);
         if (parting.isPresent() || ofSnapshot.excludes(newest)) {
             EpochChange end = ofSnapshot.endOf(parting.orElse(newest.epoch())).orElseThrow();
-            throw DivergenceException.abandoned(newest, lineageAfter(newest), end.lastBlock().header());
+            throw DivergenceException.abandoned(
+                    newest, lineageAfter(newest), end.lastBlock().header());
         }
     }
 

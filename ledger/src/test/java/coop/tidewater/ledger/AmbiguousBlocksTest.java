@@ -28,7 +28,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rescues in a network that was founded in version 1. Each epoch has three blocks. */
 class AmbiguousBlocksTest {
-    private final List<Seat> seats = IntStream.range(0, 4).mapToObj(id -> Town.candidate(id, "node").seat()).toList();
+    private final List<Seat> seats = IntStream.range(0, 4)
+            .mapToObj(id -> Town.candidate(id, "node").seat())
+            .toList();
     private final MemoryStore store = new MemoryStore();
     private final Genesis genesis = found();
     private final List<Block> blocks = new ArrayList<>();
@@ -66,16 +68,20 @@ class AmbiguousBlocksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "known-6: version 1's certificates name only an epoch's number", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "known-6: version 1's certificates name only an epoch's number",
+            withExceptions = AssertionError.class)
     void aBlockAfterAnAbandonedRestartOfVersion1IsNotBelieved() {
         addEpoch(true, Version.FIRST);
         addBlock(false, Optional.empty());
         Block abandoned = blocks.getLast();
         blocks.clear();
-        addBlock(true, Optional.of(changes.getLast().next().hash()));
-        var trueRestart = new EpochChange(blocks.getLast().certified(), changes.getLast().next());
+        Roster next = changes.removeLast().next();
+        addBlock(true, Optional.of(next.hash()));
+        var trueRestart = new EpochChange(blocks.getLast().certified(), next);
 
-        assertThat(Lineage.of(genesis).then(List.of(trueRestart)).certifies(abandoned.certified())).isFalse();
+        assertThat(Lineage.of(genesis).then(List.of(trueRestart)).certifies(abandoned.certified()))
+                .isFalse();
     }
 
     @Test
@@ -86,7 +92,8 @@ class AmbiguousBlocksTest {
         BlockHeader trueRestart = blocks.getLast().header();
         addBlock(false, Optional.empty());
 
-        assertThat(DivergenceException.abandoned(blocks.getLast().header(), own, trueRestart).firstGivenUpHeight())
+        assertThat(DivergenceException.abandoned(blocks.getLast().header(), own, trueRestart)
+                        .firstGivenUpHeight())
                 .hasValue(3);
     }
 
@@ -111,7 +118,8 @@ class AmbiguousBlocksTest {
                 skipped = new SkippedBlocks(storage, 0); // The node starts again.
             }
         }
-        assertThat(storage.history().blocks(1, blocks.size(), blocks.size(), Long.MAX_VALUE)).hasSameSizeAs(blocks);
+        assertThat(storage.history().blocks(1, blocks.size(), blocks.size(), Long.MAX_VALUE))
+                .hasSameSizeAs(blocks);
         return heights;
     }
 
@@ -133,10 +141,22 @@ class AmbiguousBlocksTest {
         long height = blocks.size() + 1;
         Optional<Ruling> ruling = Optional.of(Ruling.restart(height)).filter(_ -> isRestart);
         Hash none = Hash.ZERO;
-        Hash actions = ruling.map(restart -> Outcome.DONE.leafHash(restart.id())).orElse(none);
+        Hash actions =
+                ruling.map(restart -> Outcome.DONE.leafHash(restart.id())).orElse(none);
         Hash previous = blocks.isEmpty() ? none : blocks.getLast().header().hash(genesis.hash());
         var header = new BlockHeader(
-                height, changes.size(), 0, height, isRestart ? 1 : 0, 0, previous, actions, none, none, none, nextRoster);
+                height,
+                changes.size(),
+                0,
+                height,
+                isRestart ? 1 : 0,
+                0,
+                previous,
+                actions,
+                none,
+                none,
+                none,
+                nextRoster);
         byte[] body = new BlockBody(List.of(), List.of(), ruling).bytes();
         blocks.add(new Block(Town.signed(Committee.of(genesis), header), body));
     }

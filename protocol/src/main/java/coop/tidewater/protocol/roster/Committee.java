@@ -49,7 +49,8 @@ public final class Committee {
         if (!block.endsEpoch()) {
             return this;
         }
-        EpochId begun = roster.version() == Version.FIRST ? id.afterVersion1(block, network) : EpochId.after(block, network);
+        EpochId begun =
+                roster.version() == Version.FIRST ? id.afterVersion1(block, network) : EpochId.after(block, network);
         return new Committee(network, begun, next, block.isRestart() ? null : this);
     }
 

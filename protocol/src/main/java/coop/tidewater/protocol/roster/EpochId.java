@@ -8,7 +8,8 @@ import coop.tidewater.protocol.wire.Encoder;
 /**
  * An epoch's identity. Its number alone will not do, since a rescue may give up an epoch and begin another of the same number.
  *
- * @param hash of the header that ended the epoch before, or of the genesis. It fixes all the history before the epoch, and its roster
+ * @param hash of the header that ended the epoch before, or of the genesis, but see {@link #afterVersion1}.
+ *     It fixes all the history before the epoch, and its roster
  */
 public record EpochId(long number, Hash hash) {
     public static EpochId first(Hash network) {

@@ -99,8 +99,9 @@ final class EpochChain {
     /** An answer that adds nothing is no better than a forged one, unless another peer's has overtaken it. */
     void receive(int peer, long fromEpoch, List<EpochChange> answer) {
         proved = extend(proved(), answer);
-        boolean isOfUse =
-                rival.awaits(fromEpoch) ? !rival.listensTo(peers.get(peer)) || rival.receive(lineage -> extend(lineage, answer)) : newestEpoch() > fromEpoch;
+        boolean isOfUse = rival.awaits(fromEpoch)
+                ? !rival.listensTo(peers.get(peer)) || rival.receive(lineage -> extend(lineage, answer))
+                : newestEpoch() > fromEpoch;
         if (!isOfUse) {
             downloader.report(peer, Offence.FORGED_ANSWER);
         }
@@ -126,8 +127,11 @@ final class EpochChain {
 
     /** A {@linkplain #rivalEnd rival end}, once an honest peer is beyond it. A second rescue may have given it up for the ledger's blocks. */
     Optional<BlockHeader> missedEnd() {
-        return rivalEnd().filter(end -> isLedgerAbandoned
-                || proved.changes().stream().skip(end.epoch()).anyMatch(change -> hasAnHonestSeatBeyond(end, change.next())));
+        return rivalEnd()
+                .filter(end -> isLedgerAbandoned
+                        || proved.changes().stream()
+                                .skip(end.epoch())
+                                .anyMatch(change -> hasAnHonestSeatBeyond(end, change.next())));
     }
 
     private boolean hasAnHonestSeatBeyond(BlockHeader end, Roster roster) {

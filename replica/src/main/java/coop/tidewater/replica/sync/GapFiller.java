@@ -67,7 +67,8 @@ public final class GapFiller {
 
     private boolean hasTheNamedHash(Block block) {
         return gap.flatMap(Gap::hash).stream()
-                .allMatch(hash -> hash.equals(block.header().hash(certifier.committee().network())));
+                .allMatch(hash ->
+                        hash.equals(block.header().hash(certifier.committee().network())));
     }
 
     public Optional<String> waitingFor() {
