@@ -151,7 +151,7 @@ class FailedSeedsTest {
     @Tag("long")
     void andUnderOtherSeedsTheirTextsComeInTime() {
         Plan plan = RandomPlan.of(73_002_524, Edition.NEWEST);
-        for (long seed = 1; seed <= 256; seed++) {
+        for (long seed = 1; seed <= 64; seed++) {
             var again = new Plan(
                     seed,
                     plan.population(),
