@@ -28,5 +28,5 @@ It also fed on itself: an account's first balance was worked back to where the m
 
 Now at most two reads of each kind are in that queue, old lines wait while the feed is over a second behind, and a first balance waits for the cursor to pass the account's last line, which needs no read.
 
-**That it now keeps up with the peak is not shown.** One run with 39,640 accounts, on a machine so busy that clients' own p99 was 13 s, stayed 4 to 8 s behind at 7,000 to 14,000 transactions a second. It was 19 s behind after its own kill, and 0.5 s within 6 s of the peak's end. In both databases every account equalled its proved statement.
+**It still does not keep up** ([905](905-testing-the-mirror-and-sealed-references.md#keeping-up)). One run with 39,640 accounts, on a machine so busy that clients' own p99 was 13 s, stayed 4 to 8 s behind at 7,000 to 14,000 transactions a second. It was 19 s behind after its own kill, and 0.5 s within 6 s of the peak's end. In both databases every account equalled its proved statement.
 The first load stands still during a peak, as it should, and otherwise takes a few hundred accounts a second, which is the node's ration for one client. The next idea is to spread those reads over the co-op's other keepers.

@@ -643,3 +643,4 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [861](861-whom-the-mirror-calls.md) Whom the mirror calls
 - [862](862-sealed-references-and-plain-names.md) Sealed references, and plain names
 - [904](904-a-sealed-reference-paid-twice.md) A sealed reference could pay twice
+- [905](905-testing-the-mirror-and-sealed-references.md) Testing the mirror and sealed references

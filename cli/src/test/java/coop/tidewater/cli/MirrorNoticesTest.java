@@ -6,7 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.crypto.tink.apps.webpush.WebPushHybridDecrypt;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.mirror.Mirror;
+import coop.tidewater.mirror.MirrorScope;
+import coop.tidewater.mirror.notify.Notifier;
 import coop.tidewater.mirror.notify.PushSubscription;
+import coop.tidewater.mirror.sql.DatabaseAddress;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -26,6 +33,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
@@ -125,6 +133,21 @@ class MirrorNoticesTest {
                 warnsOfARecovery(hook, service);
             }
             assertThat(inner.calls).isEmpty();
+            tellsOfPaymentsFromBeforeItKnewTheAccounts();
+        }
+    }
+
+    private void tellsOfPaymentsFromBeforeItKnewTheAccounts() throws Exception {
+        Wallet wallet = network.wallet();
+        try (var hook = new Mock();
+                LedgerClient client = wallet.clientOf(wallet.network(), Patience.STANDARD);
+                var notifier = new Notifier(client, wallet.path(), List.of(), Optional.empty(), _ -> {})) {
+            // As if it were killed just after its first start.
+            var database = new DatabaseAddress.Sqlite(network.folder.resolve("new.db"));
+            var _ = new Mirror(new Mirror.Setup(client, new MirrorScope.OfCoop(0), database, notifier, _ -> {}));
+            network.succeeds("pay carol 3 --reference Early --public --as alice");
+            network.succeeds("mirror --coop 0 --as operator0 --once --to @new.db --webhook " + hook.origin);
+            assertThat(hook.calls).map(Called::text).anyMatch(text -> text.contains("Early"));
         }
     }
 

@@ -76,6 +76,12 @@ final class CursorRow {
         database.commit();
     }
 
+    /** Whether no feed has moved it yet. */
+    boolean isNew() {
+        return database.select("select time is null from mirror", row -> row.getBoolean(1))
+                .getFirst();
+    }
+
     FeedCursor feedCursor() {
         return cursor;
     }

@@ -28,6 +28,9 @@ final class MirrorWriter implements AutoCloseable {
     private final AccountRows accounts;
     private final ClaimRows claims;
     private final FeedAhead feed;
+    /** A new mirror takes no entry until it knows whose it follows. Their payments would come by their statements, and get no notice. */
+    private boolean awaitsFirstRoll;
+
     private boolean hasHeard;
     private long nextToSweep;
     private long sweptNanos = System.nanoTime();
@@ -43,6 +46,7 @@ final class MirrorWriter implements AutoCloseable {
         this.spaces = new SpaceRows(client, database, refreshes);
         this.accounts = new AccountRows(client, setup.scope(), database, refreshes, notices, spaces);
         this.claims = new ClaimRows(client, database, refreshes, accounts);
+        this.awaitsFirstRoll = cursor.isNew();
         this.nextToSweep = accounts.sweepFrom(0, SWEPT_ACCOUNTS);
         this.feed = new FeedAhead(setup.scope().feed(client, cursor.feedCursor(), setup.onTrouble()::accept));
     }
@@ -57,7 +61,8 @@ final class MirrorWriter implements AutoCloseable {
      * @return false if it has gone back after a rescue, and is of no more use
      */
     boolean step(long goal) {
-        if (!hasPassed(goal)) {
+        awaitsFirstRoll &= refreshes.wantsAny(Refresh.Of.ROLL);
+        if (!awaitsFirstRoll && !hasPassed(goal)) {
             for (LedgerFeed.Part part : feed.take(onFailure)) {
                 take(part);
                 if (part.isRewind()) {
@@ -82,11 +87,11 @@ final class MirrorWriter implements AutoCloseable {
 
     /** A node that lags behind the cursor must not answer for what an entry has changed. */
     private boolean mayRead() {
-        return hasHeard && client.position() >= cursor.position();
+        return (hasHeard || awaitsFirstRoll) && client.position() >= cursor.position();
     }
 
     private boolean hasPassed(long goal) {
-        return mayRead() && cursor.position() >= goal;
+        return hasHeard && mayRead() && cursor.position() >= goal;
     }
 
     boolean isDone(long goal) {

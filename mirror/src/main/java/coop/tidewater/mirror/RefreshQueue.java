@@ -94,6 +94,12 @@ final class RefreshQueue implements AutoCloseable {
         return !of(kind).begun.isEmpty();
     }
 
+    boolean wantsAny(Refresh.Of kind) {
+        return hasBegunAny(kind)
+                || !of(kind).waiting.isEmpty()
+                || failed.stream().anyMatch(refresh -> refresh.kind() == kind);
+    }
+
     void setFeedBehind(boolean isBehind) {
         isFeedBehind = isBehind;
     }
