@@ -46,6 +46,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [732](732-what-the-replicas-thread-spends.md) What the replica's thread spends
 - [733](733-pulls-in-vain.md) Pulls in vain
 - [831](831-a-link-that-is-too-thin-for-the-events.md) A link that is too thin for the events
+- [908](908-a-distant-node-stopped-listening.md) A distant node stopped listening for good
+- [909](909-a-review-of-the-nodes-last-mechanisms.md) A review of the node's last mechanisms
 
 ## Liars
 
