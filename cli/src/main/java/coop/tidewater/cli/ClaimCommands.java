@@ -307,7 +307,7 @@ final class ClaimCommands {
             show("Owed to it", owed.getOrDefault(true, List.of()), online, session);
             show("Asked of others, and not accepted", owed.getOrDefault(false, List.of()), online, session);
             show(
-                    "Promised monthly, by anybody who likes, and never collected",
+                    "Promised monthly, by anybody who likes, and not yet collected",
                     receivables.promised(),
                     online,
                     session);

@@ -101,14 +101,14 @@ class ClaimCommandsTest {
         }
         network.succeeds("mandate monthly Rent bob 2000 --as carol");
         network.succeeds("pay bob 40 --reference rent --as alice");
-        assertThat(network.succeeds("mandate collect --as bob")).contains("ever been collected: 2.");
+        assertThat(network.succeeds("mandate collect --as bob")).contains("as tenants yet: 2.");
         assertThat(network.fails("mandate collect --new --as bob"))
                 .contains("5 of 6 payments are made, for 460 credits", "the payer has too few");
 
         network.succeeds("mandate monthly Spite bob 9000000 --as steward");
         network.succeeds("pay bob 1 --reference Spite --as steward");
         network.skipToNextMonth();
-        assertThat(network.succeeds("claim list bob")).contains("never collected: 2,");
+        assertThat(network.succeeds("claim list bob")).contains("not yet collected: 2,");
         network.succeeds("claim arrears bob --out @arrears.csv");
         assertThat(Files.readAllLines(network.folder.resolve("arrears.csv"))).hasSize(1 + 5 + 2);
         for (int later = 0; later < 2; later++) {
@@ -116,7 +116,7 @@ class ClaimCommandsTest {
                     + YearMonth.now(ZoneOffset.UTC).plusMonths(later));
         }
         assertThat(network.succeeds("mandate collect --as bob")).contains("7 of 7 payments are made, for 700 credits");
-        assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 0", "ever been collected: 1.");
+        assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 0", "as tenants yet: 1.");
     }
 
     private static void movesClosesAndExports(SmallNetwork network) throws IOException {

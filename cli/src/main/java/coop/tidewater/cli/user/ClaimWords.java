@@ -55,7 +55,7 @@ public final class ClaimWords {
     public static String ofNewTenants(List<Due> promised) {
         return promised.isEmpty()
                 ? ""
-                : " That leaves out the accounts from which nothing has ever been collected: "
+                : " That leaves out the accounts that are not accepted as tenants yet: "
                         + promised.stream().mapToLong(Due::debtor).distinct().count()
                         + ". 'commons claim list' shows them. To accept them, name them to 'commons mandate collect', or add --new.";
     }
