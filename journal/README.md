@@ -641,6 +641,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [881](881-the-promises-on-the-last-code.md) The promises on the last code
 - [885](885-four-nodes-beside-older-versions-and-hiero.md) Four nodes, beside older versions and Hiero
 - [886](886-one-node-of-300-on-a-starved-host.md) One node of 300, on a starved host
+- [882](882-twenty-thousand-fresh-seeds.md) Twenty thousand fresh seeds, of which fourteen fail. Open
 - [781](781-collectors-of-shares.md) Collectors of shares
 - [782](782-hedging-in-turn.md) Hedging in turn
 - [783](783-arrears-for-a-stopped-network.md) Arrears for the months in which version 1 stood still

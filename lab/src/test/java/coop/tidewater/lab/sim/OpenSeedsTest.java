@@ -1,0 +1,41 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.sim.RandomPlan.Edition;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The seeds of journal/882. A seed's run changes with the code, so one that passes may only have missed its bug. */
+@Tag("long")
+class OpenSeedsTest {
+    @Test
+    @ExpectedToFail(value = "882: the network stays stalled", withExceptions = AssertionError.class)
+    void seed3004557AnHonestNodeRestartsBesideThreeForkers() {
+        passes(3_004_557);
+    }
+
+    @Test
+    @ExpectedToFail(value = "882: a motion is not enacted", withExceptions = AssertionError.class)
+    void seed3008689TheOperatorsGetTheirMotionsThrough() {
+        passes(3_008_689);
+    }
+
+    @Test
+    @ExpectedToFail(value = "882: a node does not get its shards", withExceptions = AssertionError.class)
+    void seed3008818EveryNodeGetsItsShards() {
+        passes(3_008_818);
+    }
+
+    @Test
+    @ExpectedToFail(value = "882: a fault of the simulator", withExceptions = AssertionError.class)
+    void seed3008498AHoardSignsForNoProbe() {
+        passes(3_008_498);
+    }
+
+    private static void passes(long seed) {
+        assertThat(Simulation.run(RandomPlan.of(seed, Edition.NEWEST), 1).violations())
+                .isEmpty();
+    }
+}
