@@ -6,6 +6,7 @@ import coop.tidewater.cli.SevenCoops.Paid;
 import coop.tidewater.lab.liar.LyingNode;
 import coop.tidewater.lab.liar.Order;
 import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.api.NodeStatus;
 import java.io.File;
 import java.io.IOException;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 @Timeout(500)
 class UpgradeTest {
+    private static final int PRESENT = Version.newest();
+    private static final int LATER = PRESENT + 1;
     private static final int LEFT_BEHIND = 5;
     private static final int LIAR = 6;
     private static final String AS_OPERATOR = " --as operator --timeout 120";
@@ -50,7 +53,7 @@ class UpgradeTest {
 
         // The liar's approval cannot force the upgrade, and its refusal cannot block it once the deadline has come.
         coops.awaitBack(LIAR);
-        coops.run(LIAR, "roster upgrade 3" + AS_OPERATOR);
+        coops.run(LIAR, "roster upgrade " + LATER + AS_OPERATOR);
         new Order(new Fault.Withhold(), List.of(LIAR)).giveTo(coops.node(LIAR));
         for (int id = 0; id < LEFT_BEHIND; id++) {
             assertThat(coops.fails(id, "roster approve 0" + AS_OPERATOR)).contains("Install the new release first");
@@ -58,8 +61,8 @@ class UpgradeTest {
             coops.run(id, "roster approve 0" + AS_OPERATOR);
             coops.awaitReceipts();
         }
-        assertThat(coops.run(0, "roster show")).contains("under version 2", "6 of the 7 approvals");
-        coops.run(0, "roster upgrade 3 --grace-days 0" + AS_OPERATOR);
+        assertThat(coops.run(0, "roster show")).contains("under version " + PRESENT, "6 of the 7 approvals");
+        coops.run(0, "roster upgrade " + LATER + " --grace-days 0" + AS_OPERATOR);
         for (int id = 1; id < LEFT_BEHIND; id++) {
             coops.run(id, "roster approve 1" + AS_OPERATOR);
         }
@@ -71,7 +74,7 @@ class UpgradeTest {
         coops.awaitReceipts();
         assertThat(coops.run(0, "roster show"))
                 .as("this command is of the old build")
-                .contains("under version 3", "Install a release");
+                .contains("under version " + LATER, "Install a release");
         new Order(new Fault.Fork(2), List.of(LIAR)).giveTo(coops.node(LIAR));
         while (!coops.run(0, "roster show").contains("has 6 nodes")) {
             coops.awaitReceipts();
@@ -79,7 +82,9 @@ class UpgradeTest {
         install(LEFT_BEHIND);
         coops.awaitReceipts();
 
-        assertThat(coops.node(0).outputFile()).content().contains("node 5, in version 2", "node 5, in version 3");
+        assertThat(coops.node(0).outputFile())
+                .content()
+                .contains("node 5, in version " + PRESENT, "node 5, in version " + LATER);
         List<Paid> paid = coops.stopAndCheck(0, 1, 2, 3, 4, LEFT_BEHIND);
         assertThat(paid)
                 .allSatisfy(each -> assertThat(each.receipt().outcome().succeeded())
@@ -99,18 +104,21 @@ class UpgradeTest {
         return command;
     }
 
-    /** Under version 3 nobody pays more than 2 credits at once, and peers send every bit the other way up. */
+    /** Under the later version nobody pays more than 2 credits at once, and peers send every bit the other way up. */
     private void compileLaterBuild() throws IOException {
-        String version = patch("protocol/src/main/java/coop/tidewater/protocol/Version.java", "return 2;", "return 3;");
+        String version = patch(
+                "protocol/src/main/java/coop/tidewater/protocol/Version.java",
+                "return " + PRESENT + ";",
+                "return " + LATER + ";");
         String rules = patch(
                 "ledger/src/main/java/coop/tidewater/ledger/rules/LedgerRules.java",
                 "Outcome perform(ActingAccount signer, Action action) {",
                 """
                 Outcome perform(ActingAccount signer, Action action) {
-                if (council.epochRoster().version() >= 3 && action.operation() instanceof Operation.Transfer large && large.amount() > 2) {
+                if (records.isSince(%d) && action.operation() instanceof Operation.Transfer large && large.amount() > 2) {
                     return Outcome.of(Verdict.INSUFFICIENT_FUNDS);
                 }
-                """);
+                """.formatted(LATER));
         String link = patch(
                 "node/src/main/java/coop/tidewater/node/net/Link.java",
                 "outgoing.add(frame);",
@@ -120,14 +128,14 @@ class UpgradeTest {
                 private byte[] inverted(byte[] frame, int from) {
                     byte[] copy = frame.clone();
                     boolean isMessage = copy.length > from + 1;
-                    for (int i = from; version >= 3 && isMessage && i < copy.length; i++) {
+                    for (int i = from; version >= %d && isMessage && i < copy.length; i++) {
                         copy[i] ^= -1;
                     }
                     return copy;
                 }
 
                 private void receive(byte[] sent) {
-                    byte[] frame = inverted(sent, 0);""");
+                    byte[] frame = inverted(sent, 0);""".formatted(LATER));
         String[] arguments = {
             "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", later.toString(), version, rules, link
         };

@@ -4,6 +4,7 @@ import static coop.tidewater.ledger.Town.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -470,7 +471,7 @@ class MembershipTest {
 
     @Test
     void anUpgradeTakesNineTenthsUntilItsDeadlineAndASupermajorityAfterIt() {
-        long proposal = propose(new Change.Upgrade(3, town.nowMillis() + 1_000));
+        long proposal = propose(new Change.Upgrade(Version.newest() + 1, town.nowMillis() + 1_000));
         approve(proposal, 1, 2, 3, 4, 5);
         assertThat(enact(proposal)).isEqualTo(Verdict.APPROVALS_LACKING);
         town.pass(1_000);
@@ -481,18 +482,21 @@ class MembershipTest {
 
         assertThat(enact(proposal)).isEqualTo(Verdict.DONE);
         assertThat(ledger.roster())
-                .isEqualTo(new Roster(1, 3, town.genesis.roster().seats()));
+                .isEqualTo(new Roster(
+                        1, Version.newest() + 1, town.genesis.roster().seats()));
     }
 
     @Test
     void aVersionOutlastsOtherChangesAndNeverGoesBack() {
-        for (Change change :
-                List.of(new Change.Upgrade(4, Long.MAX_VALUE), new Change.Upgrade(3, 0), new Change.Remove(6))) {
+        for (Change change : List.of(
+                new Change.Upgrade(Version.newest() + 2, Long.MAX_VALUE),
+                new Change.Upgrade(Version.newest() + 1, 0),
+                new Change.Remove(6))) {
             long proposal = propose(change);
             approve(proposal, 1, 2, 3, 4, 5, 6);
             assertThat(enact(proposal)).isEqualTo(Verdict.DONE);
         }
-        assertThat(ledger.roster().version()).isEqualTo(4);
+        assertThat(ledger.roster().version()).isEqualTo(Version.newest() + 2);
         assertThat(ledger.roster().epoch()).isEqualTo(2);
     }
 

@@ -283,6 +283,12 @@ final class NaiveState implements Records {
         };
     }
 
+    /** No test takes it through an upgrade. */
+    @Override
+    public boolean isSince(int version) {
+        return governance.roster().version() >= version;
+    }
+
     @Override
     public Governance governance() {
         return governance;

@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -51,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -92,6 +94,16 @@ final class Town {
         this.genesis = found(founding, 4, Genesis.Discipline.STANDARD);
     }
 
+    /** One that is founded in that version of the protocol. */
+    static Town inVersion(int version) {
+        return new Town(founded ->
+                found(Founding.inStore(founded, FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD, OLD_POSTS, version));
+    }
+
+    private Town(Function<MemoryStore, Genesis> founder) {
+        this.genesis = founder.apply(founded);
+    }
+
     Town(int oldPosts) {
         this.genesis = found(Founding.inStore(founded, FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD, oldPosts);
     }
@@ -101,6 +113,11 @@ final class Town {
     }
 
     static Genesis found(Founding founding, int seats, Genesis.Discipline discipline, int oldPosts) {
+        return found(founding, seats, discipline, oldPosts, Version.newest());
+    }
+
+    private static Genesis found(
+            Founding founding, int seats, Genesis.Discipline discipline, int oldPosts, int version) {
         try (founding) {
             founding.addAccount(Account.steward(keyOf(STEWARD).publicKey(), COOP, BALANCE));
             LongStream.range(1, MEMBERS)
@@ -112,6 +129,7 @@ final class Town {
             IntStream.range(0, oldPosts).forEach(i -> founding.addPost(COMMONS, 3, oldBody(i)));
             var roster = new Roster(
                     0,
+                    version,
                     IntStream.range(0, seats)
                             .mapToObj(id -> candidate(id, "node").seat())
                             .toList());

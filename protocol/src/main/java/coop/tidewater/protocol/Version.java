@@ -12,16 +12,19 @@ public final class Version {
 
     public static final int SECOND = 2;
 
+    /** It differs from the second only in the ledger's rules. */
+    public static final int THIRD = 3;
+
     private Version() {}
 
-    /** The oldest that it runs and speaks to peers, and the one that networks are founded in. */
+    /** The oldest that it runs and speaks to peers. */
     public static int oldest() {
         return SECOND;
     }
 
-    /** A method, so that no other class has the number compiled into it. */
+    /** Networks are founded in it. A method, so that no other class has the number compiled into it. */
     public static int newest() {
-        return 2;
+        return 3;
     }
 
     /** Whether its blocks are only read and verified, and no longer made or run by a node. */

@@ -69,7 +69,7 @@ public record SharedFolder(Path path) {
         var settings = new Settings(settingsFile());
         String name = settings.required("name", text -> text);
         Instant time = settings.required("time", SharedFolder::pastTime);
-        int version = settings.optional("version", Integer::valueOf).orElse(Version.oldest());
+        int version = settings.optional("version", Integer::valueOf).orElse(Version.newest());
         Unit unit = unitIn(settings);
         settings.rejectUnread();
         require(

@@ -14,6 +14,7 @@ import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
@@ -58,6 +59,7 @@ record InitialState(
     static InitialState of(Plan plan, Cast cast) {
         var roster = new Roster(
                 0,
+                Version.oldest(),
                 IntStream.range(0, plan.membership().founders())
                         .mapToObj(StandInSigner::seatOf)
                         .toList());

@@ -57,7 +57,7 @@ final class Machine implements Clock {
     private NodeLedger ledger;
     private @Nullable Backup backup;
     private @Nullable OldDiskEvidence oldDiskEvidence;
-    private int newestVersion = Version.newest();
+    private int newestVersion = Version.oldest();
     private int life;
     private boolean hasPower = true;
     private boolean diskIsOriginal = true;

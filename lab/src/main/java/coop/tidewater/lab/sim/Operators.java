@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The co-ops' operators. They propose, approve and enact the plan's motions, as ordinary clients of the network. */
 final class Operators {
     private static final String NEW_ADDRESS = "elsewhere:9700";
-    private static final Change.Upgrade UPGRADE = new Change.Upgrade(Version.newest() + 1, 0);
+    private static final Change.Upgrade UPGRADE = new Change.Upgrade(Version.oldest() + 1, 0);
 
     private final World world;
     private final ArrayDeque<Membership.Motion> motions;
@@ -102,7 +102,7 @@ final class Operators {
         motions.remove();
     }
 
-    /** The later version has the same rules. What is tried is the change of epoch, the restarts, and a node that is restarted just after it. */
+    /** What is tried is the change of epoch, the restarts, and a node that is restarted just after it. */
     private void upgrade(Machine leftBehind, NodeLedger ledger) {
         Optional<Machine> next = world.honestMachines().stream()
                 .filter(machine -> machine.id() != leftBehind.id() && machine.newestVersion() < UPGRADE.version())

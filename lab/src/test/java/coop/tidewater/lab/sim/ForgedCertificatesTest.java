@@ -114,6 +114,7 @@ class ForgedCertificatesTest {
     private EpochChange toTheLiarsRoster(EpochChange real) {
         var roster = new Roster(
                 real.next().epoch(),
+                real.next().version(),
                 IntStream.range(0, 4)
                         .mapToObj(seat ->
                                 StandInSigner.newKeysFor(seat, 100 + seat).seat())

@@ -50,6 +50,9 @@ public interface Records {
 
     Array<Erasures> erasures();
 
+    /** Whether the open block was ordered under that version of the protocol, or a later one. An upgrade that it enacts starts after it. */
+    boolean isSince(int version);
+
     Governance governance();
 
     void setGovernance(Governance changed);

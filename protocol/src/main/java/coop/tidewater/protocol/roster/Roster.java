@@ -21,7 +21,7 @@ public final class Roster {
 
     /** Under the version that networks are founded in. */
     public Roster(long epoch, List<Seat> seats) {
-        this(epoch, Version.oldest(), seats);
+        this(epoch, Version.newest(), seats);
     }
 
     public Roster(long epoch, int version, List<Seat> seats) {

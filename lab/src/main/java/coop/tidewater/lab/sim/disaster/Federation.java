@@ -7,6 +7,7 @@ import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Pass;
@@ -77,7 +78,9 @@ final class Federation implements AutoCloseable {
             founding.addAccount(Account.member(keyOf(PAYEE).publicKey(), 1, 0));
             founding.addSpace("general", true);
             var roster = new Roster(
-                    0, IntStream.range(0, founders).mapToObj(Federation::seatOf).toList());
+                    0,
+                    Version.oldest(),
+                    IntStream.range(0, founders).mapToObj(Federation::seatOf).toList());
             genesis = founding.finish("simulated", roster, Genesis.Discipline.STANDARD);
         }
         while (computers.size() < founders) {

@@ -55,6 +55,6 @@ public final class StandInGovernance {
         seats.sort(Comparator.comparingInt(Seat::id));
         leaving.clear();
         joining.clear();
-        return seats.equals(roster.seats()) ? roster : new Roster(roster.epoch() + 1, seats);
+        return seats.equals(roster.seats()) ? roster : new Roster(roster.epoch() + 1, roster.version(), seats);
     }
 }
