@@ -28,7 +28,8 @@ export const Coop = record({
   usage: Usage,
   unarchived: record({ posts: varint, history: varint, talliedPosts: varint, talliedHistory: varint }),
   heaviest: record({ account: varint, quota: Quota, percent: varint, time: varint }),
-  tree: trailing(TreeRoot),
+  /** Absent once its last account has left. It holds a hash, and the backing is shorter than one. */
+  tree: trailing(TreeRoot, 32),
   /** The credit that it may back, and does. Absent if both are 0. */
   backing: trailing(record({ ceiling: varint, backed: varint })),
 });

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-YZRfsdWThZ1cjMQ2zYaKoHcp4B1AmnePqL+y28H37YY=";
+const PAGE_HASH = "sha256-5LHU1zJbkyPjGW7MIOOkgQSI1EIpDn8pp0pgfkgv0Nc=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 

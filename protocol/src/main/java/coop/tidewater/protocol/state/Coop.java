@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.state;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.quota.Unarchived;
@@ -71,18 +72,18 @@ public record Coop(
         return new Coop(budget, usage, unarchived, heaviest, root, backing);
     }
 
-    /** Only for one that has its tree, which comes first in the record. */
     public Coop withBacking(CoopCredit changed) {
         return new Coop(budget, usage, unarchived, heaviest, tree, changed);
     }
 
+    /** The tree's root and the backing may each be absent. The root holds a hash, and the backing is shorter than one. */
     public static Coop decode(Decoder in) {
         return new Coop(
                 Budget.decode(in),
                 Usage.decode(in),
                 Unarchived.decode(in),
                 new Heaviest(in.varint(), in.choice(Quota.values()), in.varint(), in.varint()),
-                in.remaining() > 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
+                in.remaining() > Hash.BYTES ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
                 in.remaining() > 0 ? CoopCredit.decode(in) : CoopCredit.NONE);
     }
 
