@@ -51,7 +51,6 @@
     <dependency>
       <groupId>org.tukaani</groupId>
       <artifactId>xz</artifactId>
-      <version>1.10</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,0 +1,131 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.ledger.Townsfolk.Deed;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.Hold;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
+
+/** A town in which every kind of action is tried at random, over years. */
+final class LongLife {
+    /** All that a block is made from. */
+    record Round(long timeMillis, List<Action> actions, List<Hold> holds) {
+        Receipts applyTo(Ledger ledger) {
+            BlockHeader last = ledger.applied();
+            var event = new CheckedEvent(Hash.ZERO, last.nextEpoch(), 0, actions, List.of(), holds);
+            return ledger.certify(
+                    Town.certified(ledger.apply(last.nextEpoch(), last.nextRound(), timeMillis, List.of(event))
+                            .orElseThrow()));
+        }
+
+        static Round decode(Decoder in) {
+            return new Round(
+                    in.varint(),
+                    in.list(Integer.MAX_VALUE, actions -> Action.of(actions.bytes(Integer.MAX_VALUE))),
+                    in.list(Integer.MAX_VALUE, Hold::decode));
+        }
+
+        void encode(Encoder out) {
+            out.varint(timeMillis)
+                    .list(actions, (action, each) -> each.bytes(action.bytes()))
+                    .list(holds, Hold::encode);
+        }
+    }
+
+    final Town town;
+    final Ledger ledger;
+    private final Townsfolk folk;
+    private final List<Supplier<List<Deed>>> pursuits = new ArrayList<>();
+    private final Deque<Deed> waiting = new ArrayDeque<>();
+
+    LongLife(int version, long seed) {
+        town = Town.inVersion(version);
+        ledger = town.open();
+        folk = new Townsfolk(new Random(seed), town, ledger);
+        var money = new RandomMoneyDeeds(folk);
+        var accounts = new RandomAccountDeeds(folk);
+        var spaces = new RandomSpaceDeeds(folk);
+        pursue(30, money::next);
+        pursue(10, accounts::ofAccess);
+        pursue(3, accounts::ofSteward);
+        pursue(4, accounts::ofOperator);
+        pursue(1, accounts::exodus);
+        pursue(1, accounts::ofArchive);
+        pursue(3, spaces::ofRoles);
+        pursue(3, spaces::ofContents);
+        pursue(6, spaces::ofPolls);
+    }
+
+    /** Each life has its own mix. */
+    private void pursue(int most, Supplier<List<Deed>> pursuit) {
+        pursuits.addAll(Collections.nCopies(1 + folk.random.nextInt(2 * most), pursuit));
+    }
+
+    void propose(Change change) {
+        waiting.addAll(new RandomAccountDeeds(folk).decide(change));
+    }
+
+    /** It is yet to be applied. The deeds of one purpose may be spread over several. */
+    Round nextRound() {
+        town.pass(
+                switch (folk.random.nextInt(100)) {
+                    case 0 -> Duration.ofDays(folk.random.nextInt(500)).toMillis();
+                    case 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 ->
+                        folk.random.nextLong(Duration.ofDays(20).toMillis());
+                    default -> folk.random.nextInt(2_000);
+                });
+        if (folk.oneIn(30)) {
+            folk.takeTurns();
+        }
+        var actions = new ArrayList<Action>();
+        for (int left = folk.random.nextInt(16); left > 0; left--) {
+            while (waiting.isEmpty()) {
+                waiting.addAll(someDeeds());
+            }
+            actionOf(waiting.remove()).ifPresent(actions::add);
+        }
+        return new Round(town.nowMillis(), actions, folk.oneIn(3) ? Town.holdsOfAll(ledger) : List.of());
+    }
+
+    private List<Deed> someDeeds() {
+        try {
+            return folk.oneOf(pursuits).get();
+        } catch (MalformedException noSuchAction) {
+            return List.of();
+        }
+    }
+
+    /** Empty if no node could order it. Some numbers are left out, so that accounts get pages of them. */
+    private Optional<Action> actionOf(Deed deed) {
+        if (ledger.account(deed.signer()).isEmpty()) {
+            return Optional.empty();
+        }
+        if (folk.oneIn(8)) {
+            town.nextNumber(deed.signer());
+        }
+        try {
+            Action action = town.unsigned(
+                    deed.signer(),
+                    folk.keyOf(deed.signer()),
+                    town.nextNumber(deed.signer()),
+                    Action.NO_EXPIRY,
+                    deed.operation());
+            return Optional.of(Action.of(action.bytes()));
+        } catch (MalformedException noSuchAction) {
+            return Optional.empty();
+        }
+    }
+}
