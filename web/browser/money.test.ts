@@ -79,3 +79,33 @@ test("a register, a debt and a proved statement, to the cent", async ({ browser,
     }
   }
 });
+
+test("namesakes get the same links from the page and, sorted, from the command", async ({ browser, network }, info) => {
+  const file = info.outputPath("smiths.csv");
+  const rows = ["John Smith,Zed@example.org,Cádiz", "Ann Lee,mid@example.org,", "john smith,abe@example.org,"];
+  writeFileSync(file, ["name,email,town", ...rows].join("\n"));
+  const steward = await Person.arrive(browser, network, { key: "steward" });
+  await steward.unfold("Invite a whole register");
+  await steward.page.getByLabel("The register").setInputFiles(file);
+  await steward.press("Review the register");
+  await steward.confirm();
+  const accountsIn = (letters: string) =>
+    readFileSync(letters, "utf8")
+      .split(/\r?\n/)
+      .map((letter) => letter.replace(/,http.*/, ""))
+      .sort();
+  const first = accountsIn(await steward.download("Save the links"));
+
+  await network.settle();
+  writeFileSync(file, ["name,email,town", ...rows.reverse()].join("\n"));
+  expect(await network.commons("link", "invite", file, "--as", "steward")).toContain("3 waiting");
+  expect(accountsIn(info.outputPath("smiths-links.csv"))).toEqual(first);
+});
+
+test("the page reads a workbook as it is shown", async ({ browser, network }) => {
+  const steward = await Person.arrive(browser, network, { key: "steward" });
+  await steward.unfold("Invite a whole register");
+  await steward.page.getByLabel("The register").setInputFiles("test/sheets/a-balance-that-was-never-calculated.xlsx");
+  await steward.press("Review the register");
+  await expect(steward.page.getByRole("alert")).toContainText("the balance is a formula without a stored value");
+});

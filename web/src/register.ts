@@ -38,6 +38,8 @@ export interface RegisterRow {
   readonly name: string;
   readonly balance: bigint;
   readonly creditLimit: bigint;
+  /** Whatever else is known of the person, such as an address. It tells namesakes apart, and is never sent. */
+  readonly details?: readonly string[];
 }
 
 /** One that is `replaced` waits behind a link that was made since. */
@@ -117,17 +119,23 @@ export async function planRegister(
   return { register, rows, fresh: { count: fresh.length, net, backed } };
 }
 
-/** Each row's key follows from the person's name, and from how many before them have that name. So rows may be added, or sorted. */
+/**
+ * Each row's key follows from the person's name, and for namesakes also from their details. So rows may be added, or sorted. Only rows
+ * that are alike in both go by their order.
+ */
 function withSeeds(people: readonly RegisterRow[], secret: Uint8Array, register: string): Planned[] {
-  const namesakes = new Map<string, bigint>();
+  const isShared = new Map<string, boolean>();
+  for (const person of people.map(({ name }) => foldName(name))) isShared.set(person, isShared.has(person));
+  const alike = new Map<string, bigint>();
   const ofRegister = text.encode(foldName(register));
-  return people.map(({ name, balance, creditLimit }) => {
+  return people.map(({ name, balance, creditLimit, details = [] }) => {
     PersonsName.encode(name);
     if (typeof balance !== "bigint" || typeof creditLimit !== "bigint" || creditLimit < 0n)
       throw refusal(`the balance and the limit of ${name} must be bigints, and the limit not negative`);
-    const person = foldName(name);
-    const count = (namesakes.get(person) ?? 0n) + 1n;
-    namesakes.set(person, count);
+    const apart = isShared.get(foldName(name)) ? details.map(foldName).filter(Boolean).sort() : [];
+    const person = [foldName(name), ...apart].join("\n");
+    const count = (alike.get(person) ?? 0n) + 1n;
+    alike.set(person, count);
     return {
       name,
       balance,
@@ -170,7 +178,7 @@ async function noteOpened(
   const [[stranger], fresh] = [unmatched.values(), rows.find((row) => !row.opened)];
   if (stranger && fresh) {
     throw refusal(
-      `this register has opened account ${accountName(stranger.counterparty)} for a name that is not in the file, or from another device, and that could be ${fresh.name}. ` +
+      `this register has opened account ${accountName(stranger.counterparty)} for a name that is not in the file, a namesake whose row has changed, or from another device, and that could be ${fresh.name}. ` +
         "Use the names and the device as they were, or give only the new members, as a register of another name",
     );
   }

@@ -22,10 +22,11 @@ const payments = (unit: Unit): SheetKind<"account" | "credits" | "reference"> =>
   summed: "credits",
 });
 
-const people = (unit: Unit): SheetKind<"name" | "firstname" | "balance" | "limit"> => ({
+const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balance" | "limit"> => ({
   columns: {
     name: { otherHeadings: ["membername", "fullname", "member", "lastname", "surname", "familyname"] },
     firstname: { otherHeadings: ["givenname", "forename"], isOptional: true },
+    surname: { otherHeadings: ["lastname", "familyname"], isOptional: true },
     balance: {
       otherHeadings: headingsIn(unit, "balance", "openingbalance", "credits", "amount"),
       doubtful: /balance|amount|saldo|solde|debt|arrears|^(owe[ds]|credit|debit)$/,
@@ -38,8 +39,8 @@ const people = (unit: Unit): SheetKind<"name" | "firstname" | "balance" | "limit
 
 /** It fails with a `RangeError` that names the line and what to do. */
 export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}): Promise<Row[]> {
-  const rows = await readSheet(file, payments(unit), unit, dialect, ({ cell, amount: amountIn }) => {
-    const [recipient, amount] = [accountIn(cell("account")), amountIn("credits")];
+  const rows = await readSheet(file, payments(unit), unit, dialect, ({ cell, value, amount: amountIn }) => {
+    const [recipient, amount] = [accountIn(value("account")), amountIn("credits")];
     demand(amount > 0n, "a transfer moves at least one credit");
     const reference = textIn(cell("reference"), "reference").normalize("NFC");
     if (!reference) return { recipient, amount };
@@ -62,7 +63,8 @@ export async function registerOfSheet(file: Uint8Array, unit: Unit, dialect: Dia
   const rows = await readSheet(file, people(unit), unit, dialect, (row) => {
     headings = row.headings.map(intact);
     const cells = headings.map((_, place) => intact(row.cells[place] ?? ""));
-    const name = wholeName(textIn(row.cell("firstname"), "firstname"), textIn(row.cell("name"), "name"));
+    const text = (column: "name" | "firstname" | "surname") => textIn(row.cell(column), column);
+    const name = wholeName(text("firstname"), text("name"), text("surname"));
     const [balance, creditLimit] = [row.amountOrZero("balance"), row.amountOrZero("limit")];
     demand(creditLimit >= 0n, "a credit limit is written without a minus");
     demand(
@@ -70,16 +72,17 @@ export async function registerOfSheet(file: Uint8Array, unit: Unit, dialect: Dia
       "an earlier row is the very same: remove one, or tell them apart in another column",
     );
     seen.add(JSON.stringify(cells));
-    return { name, balance, creditLimit, cells };
+    return { name, balance, creditLimit, details: row.otherCells, cells };
   });
   demand(rows.length > 0, "the file has no rows");
   return { headings, rows };
 }
 
-function wholeName(first: string, rest: string): string {
-  const whole = (` ${rest} `.includes(` ${first} `) && rest !== first ? rest : `${first} ${rest}`.trim()).normalize(
-    "NFC",
-  );
+function wholeName(first: string, name: string, last: string): string {
+  const holds = (part: string) => ` ${name} `.includes(` ${part} `);
+  const whole = `${holds(first) && name !== first ? "" : first} ${name} ${holds(last) ? "" : last}`
+    .trim()
+    .normalize("NFC");
   demand(/\p{L}/u.test(whole), "it has no name");
   PersonsName.encode(whole);
   return whole;

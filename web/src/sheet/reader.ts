@@ -1,20 +1,19 @@
 /** Reads a sheet from CSV or .xlsx as people save them (docs/MEMBERS.md), as the command's `SheetReader` does. */
 import { type DecimalMark, markShownBy, type Unit } from "../unit.ts";
 import { demand, storedAmount, textIn, writtenAmount } from "./cells.ts";
-import {
-  isOldOrLockedWorkbook,
-  isWorkbook,
-  linesOfText,
-  SEPARATORS,
-  type SheetLine,
-  textOf,
-  worksheetsOf,
-} from "./grids.ts";
+import { isOldOrLockedWorkbook, isWorkbook, linesOfText, SEPARATORS, type SheetLine, textOf } from "./grids.ts";
+import { DOUBTS, type Worksheet, worksheetsOf } from "./workbook.ts";
 
 const MAX_TITLE_ROWS = 50;
 const NOTHING = /^([\p{Sc}\p{Zs}]{0,9}\p{Pd}[\p{Sc}\p{Zs}]{0,9})?$/u;
-const LONG_TOTAL = /^(grand |sub-?)?totals?:? (\(|\d|of |for |members|balance)/i;
+const LONG_TOTAL = /^(grand |sub-?)?totals?:? (\(|\d|\p{Sc}|of |for |members|balance)/iu;
+const CURRENCY_AT_THE_END = / [A-Z]{3}$/;
 const TOTAL = /^((grand |sub-?)?totals?|sum|summe|gesamt):?$/i;
+const LIKE_A_TOTAL = /\b((sub)?tota(a?l|ux)|gesamt|(sum|summ[ae]|suma|somm[ae])\b)/i;
+/** With fewer rows above it, a balance is too often their sum by chance. */
+const ROWS_OF_A_TELLING_SUM = 3;
+const COULD_BE_A_TOTAL =
+  "its balance is the sum of the rows above: call it Total if it is one, and otherwise move it up";
 
 /** What a sheet may leave open. */
 export interface Dialect {
@@ -28,7 +27,12 @@ export interface SheetRow<Name> {
   /** Those of all the sheet's columns, read or not. */
   readonly headings: readonly string[];
   readonly cells: readonly string[];
+  /** Those of the columns that are not read. */
+  readonly otherCells: readonly string[];
+  /** As its author saw it. */
   cell(column: Name): string;
+  /** For a cell whose value counts, whatever format shows it. */
+  value(column: Name): string;
   /** In the unit's smallest parts. It may be negative. */
   amount(column: Name): bigint;
   /** For a column in which nothing is written as an empty cell or, as accountants do, as a dash. */
@@ -71,11 +75,10 @@ function placesOf(name: string, { otherHeadings }: Column, header: SheetLine): n
   return folded.flatMap((heading, place) => (meant.includes(heading) ? [place] : []));
 }
 
-/** Where any text could be a row, a label such as "Total (40 members)" counts too. The sum then confirms it, or the sheet is refused. */
-function isTotalOfNames({ cells }: SheetLine, amount: string): boolean {
-  const [label = "", ...others] = cells.filter((cell) => cell !== amount && /\p{L}/u.test(cell));
-  return others.length === 0 && (TOTAL.test(label) || (amount !== "" && LONG_TOTAL.test(label)));
-}
+const requiredOf = ({ columns }: SheetKind<string>) =>
+  Object.entries(columns).filter(([, column]) => !column.isOptional);
+const columnsNamedBy = ({ columns }: SheetKind<string>, line: SheetLine) =>
+  Object.entries(columns).filter(([name, column]) => placesOf(name, column, line).length > 0).length;
 
 function at<T>(line: SheetLine, step: () => T): T {
   try {
@@ -93,38 +96,55 @@ export async function readSheet<Name extends string, T>(
   { encoding, decimalMark }: Dialect,
   rowOf: (row: SheetRow<Name>) => T,
 ): Promise<T[]> {
-  const { lines, top, separator } = await findHeader(file, kind, encoding);
+  const { lines, top, ...grid } = await findHeader(file, kind, encoding);
   const header = lines[top] as SheetLine;
-  const body = at(header, () => new Body(kind, header, lines.slice(top + 1), separator, unit, decimalMark));
-  // Sorting a sheet may move its header down among the rows.
-  for (const line of lines.slice(0, top))
-    at(line, () => demand(body.headsTheAmounts(line) || !body.isRow(line), "a row is above the names of the columns"));
+  const body = at(header, () => new Body(kind, header, lines.slice(top + 1), grid, unit, decimalMark));
+  body.requireTitles(lines.slice(0, top), lines.slice(0, MAX_TITLE_ROWS + 1));
   const rows = lines
     .slice(top + 1)
     .flatMap((line) => at(line, () => (body.takes(line) ? [rowOf(body.rowOf(line))] : [])));
-  body.requireNoSplitNumber();
+  body.requireASoundEnd();
   return rows;
 }
 
-async function findHeader(file: Uint8Array, kind: SheetKind<string>, encoding: string | undefined) {
-  const required = Object.entries(kind.columns).filter(([, column]) => !column.isOptional);
-  const topOf = (lines: SheetLine[]) =>
-    lines
-      .slice(0, MAX_TITLE_ROWS + 1)
-      .findIndex((line) => required.every(([name, column]) => placesOf(name, column, line).length > 0));
+/** A text has a separator, and a worksheet may hide columns. */
+type Grid = { readonly separator?: string } & Partial<Pick<Worksheet, "hides">>;
+
+async function findHeader(
+  file: Uint8Array,
+  kind: SheetKind<string>,
+  encoding: string | undefined,
+): Promise<Grid & { lines: SheetLine[]; top: number }> {
+  const required = requiredOf(kind);
+  const namedAtTheTop = (lines: SheetLine[]) =>
+    lines.slice(0, MAX_TITLE_ROWS + 1).map((line) => columnsNamedBy(kind, line));
+  // A title may hold a heading too, as "Name:" is one. Of those that name the most columns, this is the first.
+  const topOf = (lines: SheetLine[]) => {
+    const named = namedAtTheTop(lines).map((count, index) =>
+      required.every(([name, column]) => placesOf(name, column, lines[index] as SheetLine).length > 0) ? count : 0,
+    );
+    return named.indexOf(Math.max(1, ...named));
+  };
   const noHeader = `line 1: it must name the columns, as in: ${required.map(([name]) => name)},note`;
   demand(
     !isOldOrLockedWorkbook(file),
     "it is an .xls workbook, or has a password: save it as .xlsx without one, or as CSV",
   );
   if (isWorkbook(file)) {
-    const [lines, ...others] = (await worksheetsOf(file)).filter((worksheet) => topOf(worksheet) >= 0);
-    demand(lines, noHeader);
+    const worksheets = await worksheetsOf(file);
+    const [meant, ...others] = worksheets.filter(({ lines }) => topOf(lines) >= 0);
+    demand(meant, noHeader);
     demand(
       others.length === 0,
       `${others.length + 1} worksheets have these columns: save the one that is meant by itself`,
     );
-    return { lines, top: topOf(lines), separator: undefined };
+    // The worksheet that its author had open may be the one that is meant, under a heading that we do not know.
+    const open = worksheets.find(({ isOpen }) => isOpen) ?? meant;
+    demand(
+      open === meant || !namedAtTheTop(open.lines).some(Boolean),
+      `the worksheet '${open.name}' is open, but only '${meant.name}' has the columns: mend the headings, or save the file with the one open that is meant`,
+    );
+    return { ...meant, top: topOf(meant.lines) };
   }
   const text = textOf(file, encoding);
   const separator = SEPARATORS.find((tried) => topOf(linesOfText(text, tried, MAX_TITLE_ROWS + 1)) >= 0);
@@ -138,6 +158,8 @@ class Body<Name extends string> {
   readonly #places = new Map<string, number>();
   #sum = 0n;
   #sumAtLastTotal = 0n;
+  #rowsWithAmounts = 0;
+  #lastLineIfASum: SheetLine | undefined;
   #isRagged = false;
   #hasSoughtMark = false;
   #lineOfSplitNumber: SheetLine | undefined;
@@ -146,7 +168,7 @@ class Body<Name extends string> {
     private readonly kind: SheetKind<Name>,
     private readonly header: SheetLine,
     private readonly lines: readonly SheetLine[],
-    private readonly separator: string | undefined,
+    private readonly grid: Grid,
     private readonly unit: Unit,
     private mark: DecimalMark | undefined,
   ) {
@@ -158,6 +180,10 @@ class Body<Name extends string> {
         place >= 0 || !doubtful,
         `the column '${doubtful}' could be the ${name}: call it '${name}' to publish it, or 'note' to keep it to yourself`,
       );
+      demand(
+        !grid.hides?.(place) || name === kind.key?.column,
+        `the column '${header.cells[place]}' is hidden: show it, or rename it`,
+      );
       this.#places.set(name, place);
     }
   }
@@ -167,9 +193,14 @@ class Body<Name extends string> {
   }
 
   rowOf(line: SheetLine): SheetRow<Name> {
-    const cell = (column: Name) => this.cell(line, column);
+    const cell = (column: Name, formatMatters = true) => {
+      const doubt = line.stored?.[this.#places.get(column) ?? -1]?.doubt;
+      if (doubt && (formatMatters || doubt !== "format")) throw new RangeError(`the ${column} ${DOUBTS[doubt]}`);
+      return this.cell(line, column);
+    };
+    const read = [...this.#places.values()];
     const amount = (column: Name) => {
-      const [text, value] = [textIn(cell(column), column), this.#storedNumber(line, column)];
+      const [text, value] = [textIn(cell(column, false), column), this.#storedNumber(line, column)];
       return value === undefined
         ? writtenAmount(text, this.unit, () => this.#decimalMark())
         : storedAmount(value, this.unit);
@@ -177,15 +208,16 @@ class Body<Name extends string> {
     return {
       headings: this.header.cells,
       cells: line.cells,
+      otherCells: this.header.cells.flatMap((_, place) => (read.includes(place) ? [] : (line.cells[place] ?? ""))),
       cell,
+      value: (column) => cell(column, false),
       amount,
-      amountOrZero: (column) => (NOTHING.test(cell(column)) ? 0n : amount(column)),
+      amountOrZero: (column) => (NOTHING.test(cell(column, false)) ? 0n : amount(column)),
     };
   }
 
-  #storedNumber({ values }: SheetLine, column: Name): number | undefined {
-    const value = values?.[this.#places.get(column) ?? -1];
-    return typeof value === "number" ? value : undefined;
+  #storedNumber({ stored }: SheetLine, column: Name): number | undefined {
+    return stored?.[this.#places.get(column) ?? -1]?.number;
   }
 
   #decimalMark(): DecimalMark | undefined {
@@ -200,29 +232,43 @@ class Body<Name extends string> {
     return this.mark;
   }
 
-  /** Its word must be longer than "none", which may stand for an amount. */
-  headsTheAmounts(line: SheetLine): boolean {
-    return !this.kind.key && /^\p{L}\D{4,}$/u.test(this.cell(line, this.kind.summed));
+  /**
+   * Sorting a sheet may move its header down among the rows. Only their order then tells names that stand alone from titles.
+   *
+   * @param top the sheet's first lines, with the titles and the header
+   */
+  requireTitles(titles: readonly SheetLine[], top: readonly SheetLine[]): void {
+    const initials = top.map((line) => fold(this.cell(line, requiredOf(this.kind)[0]?.[0] as Name)).slice(0, 1));
+    const isSorted = initials.every((initial, index) => initial >= (initials[index - 1] ?? ""));
+    for (const line of titles) {
+      const isLone = !isSorted && line.cells.filter(Boolean).length === 1;
+      // Its word must be longer than "none", which may stand for an amount.
+      const headsTheAmounts = /^\p{L}\D{4,}$/u.test(this.cell(line, this.kind.summed));
+      const isTitle = (!this.kind.key && (isLone || headsTheAmounts)) || !this.#isRow(line);
+      at(line, () => demand(isTitle, "a row is above the names of the columns"));
+    }
   }
 
-  isRow(line: SheetLine): boolean {
-    const { key, columns } = this.kind;
-    if (key) return key.form.test(this.cell(line, key.column));
-    const names = Object.keys(columns) as Name[];
-    return (
-      line.cells.filter(Boolean).length > 1 && names.every((name) => columns[name].isOptional || this.cell(line, name))
-    );
+  #isRow(line: SheetLine): boolean {
+    const { key } = this.kind;
+    return key
+      ? key.form.test(this.cell(line, key.column))
+      : requiredOf(this.kind).every(([name]) => this.cell(line, name as Name));
   }
 
   /** False for a total, and for the header of another page. */
   takes(line: SheetLine): boolean {
     const named = this.header.cells;
     if (line.cells.length === named.length && line.cells.every((cell, place) => cell === named[place])) return false;
-    if (this.separator) this.#checkCuts(line, this.separator);
+    if (this.grid.separator) this.#checkCuts(line, this.grid.separator);
+    this.#lastLineIfASum = undefined;
     const summed = this.cell(line, this.kind.summed);
     const amount = summed ? this.rowOf(line).amountOrZero(this.kind.summed) : undefined;
     if (!this.#isTotal(line)) {
+      demand(!line.isHidden, "it is hidden, as by a filter: show the row, or delete it");
+      if (!this.kind.key) this.#checkRowOfNames(line, amount ?? 0n);
       this.#sum += amount ?? 0n;
+      if (amount) this.#rowsWithAmounts++;
       return true;
     }
     demand(
@@ -233,9 +279,34 @@ class Body<Name extends string> {
     return false;
   }
 
+  /** Where any text could be a row, a header or a total that is not known for one would get an account. */
+  #checkRowOfNames(line: SheetLine, amount: bigint): void {
+    const folded = line.cells.map(fold);
+    demand(
+      !requiredOf(this.kind).every(
+        ([name, { otherHeadings }]) =>
+          folded.includes(name) || otherHeadings.includes(fold(this.cell(line, name as Name))),
+      ),
+      `it names the columns again, but not as line ${this.header.number} does: remove one of the two`,
+    );
+    if (amount === 0n || ![this.#sum, this.#sum - this.#sumAtLastTotal].includes(amount)) return;
+    demand(!line.cells.some((cell) => LIKE_A_TOTAL.test(cell)), COULD_BE_A_TOTAL);
+    if (this.#rowsWithAmounts >= ROWS_OF_A_TELLING_SUM) this.#lastLineIfASum = line;
+  }
+
+  /** Where any text could be a row, a label such as "Total (40 members)" counts too. The sum then confirms it, or the sheet is refused. */
+  #isTotalOfNames(line: SheetLine, amount: string): boolean {
+    const read = [...this.#places.values()];
+    const labels = amount && this.#isRow(line) ? line.cells.filter((_, place) => read.includes(place)) : line.cells;
+    const [label = "", ...others] = labels.filter((cell) => cell !== amount && /\p{L}/u.test(cell));
+    if (others.length > 0) return false;
+    if (!amount) return TOTAL.test(label) && label.toLowerCase() !== "sum";
+    return TOTAL.test(label.replace(CURRENCY_AT_THE_END, "")) || LONG_TOTAL.test(label);
+  }
+
   /** A payee may be called Total, and have a mistyped account. */
   #isTotal(line: SheetLine): boolean {
-    if (!this.kind.key) return isTotalOfNames(line, this.cell(line, this.kind.summed));
+    if (!this.kind.key) return this.#isTotalOfNames(line, this.cell(line, this.kind.summed));
     const key = this.cell(line, this.kind.key.column);
     return (key ? [key] : line.cells).some((cell) => TOTAL.test(cell));
   }
@@ -261,8 +332,9 @@ class Body<Name extends string> {
     }
   }
 
-  /** Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two. */
-  requireNoSplitNumber(): void {
+  requireASoundEnd(): void {
+    demand(!this.#lastLineIfASum, `line ${this.#lastLineIfASum?.number}: ${COULD_BE_A_TOTAL}`);
+    // Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two.
     demand(
       !(this.#isRagged && this.#lineOfSplitNumber),
       `line ${this.#lineOfSplitNumber?.number}: a comma may have cut a number in two: write it without one, and give every row all of its cells`,

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -225,6 +226,25 @@ class MoneyTest {
         assertThat(network.succeeds(invite)).contains("200 waiting");
         assertThat(network.succeeds("list accounts 2")).contains("all 202 of");
         assertThat(network.succeeds("status --account second")).containsPattern("failures [^(]*\\([01]%\\)");
+    }
+
+    @Test
+    void namesakesKeepTheirLinksWhenTheRegisterIsSortedOrGrows() throws IOException {
+        network.succeeds("key new third");
+        network.succeeds("roster appoint-steward third --as operator3");
+        String invite = "link invite @smiths.csv --as third";
+        Path file = folder.resolve("smiths.csv");
+        Path links = folder.resolve("smiths-links.csv");
+        Files.writeString(file, "name,email\nJohn Smith,zed\nAnn Lee,mid\nJohn Smith,abe\n");
+        network.succeeds(invite);
+        List<String> letters = Files.readAllLines(links);
+
+        Files.writeString(file, "name,email\nJohn Smith,new\nJohn Smith,abe\nAnn Lee,mid\nJohn Smith,zed\n");
+        assertThat(network.succeeds(invite)).contains("4 waiting");
+        assertThat(Files.readAllLines(links)).containsAll(letters);
+
+        Files.writeString(file, "Ann Lee,new\n", StandardOpenOption.APPEND);
+        assertThat(network.fails(invite)).contains("nothing was sent", "namesake", "could be Ann Lee");
     }
 
     /** From a folder that knows no node. */

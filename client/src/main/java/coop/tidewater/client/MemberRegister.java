@@ -2,6 +2,9 @@ package coop.tidewater.client;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,7 +33,12 @@ public record MemberRegister(String name, List<Row> rows) {
     private static final int MARK_BYTES = 8;
     private static final Pattern REFERENCE = Pattern.compile("(.+) \\((\\p{XDigit}{" + 2 * MARK_BYTES + "})\\)");
 
-    public record Row(String name, long balance, long creditLimit) {
+    /** @param details whatever else is known of the person, such as an address. It tells namesakes apart, and is never sent */
+    public record Row(String name, long balance, long creditLimit, List<String> details) {
+        public Row(String name, long balance, long creditLimit) {
+            this(name, balance, creditLimit, List.of());
+        }
+
         public Row {
             NameCard.requireName(name);
             require(creditLimit >= 0, "a credit limit is written without a minus");
@@ -47,16 +56,28 @@ public record MemberRegister(String name, List<Row> rows) {
                 "a register's name has at most " + MAX_NAME_BYTES + " bytes");
     }
 
-    /** Each row's key follows from the person's name, and from how many before them have that name. So rows may be added, or sorted. */
+    /**
+     * Each row's key follows from the person's name, and for namesakes also from their details. So rows may be added, or sorted. Only
+     * rows that are alike in both go by their order.
+     */
     List<Hash> ticketSeeds(Hash secret) {
-        var namesakes = new HashMap<String, Integer>();
+        Map<String, Long> namesakes = rows.stream().collect(groupingBy(row -> PaymentName.fold(row.name), counting()));
+        var alike = new HashMap<String, Integer>();
         var seeds = new ArrayList<Hash>(rows.size());
         String register = PaymentName.fold(name);
         for (Row row : rows) {
             String person = PaymentName.fold(row.name);
+            if (namesakes.getOrDefault(person, 0L) > 1) {
+                person += row.details.stream()
+                        .map(PaymentName::fold)
+                        .filter(detail -> !detail.isEmpty())
+                        .sorted()
+                        .map(detail -> "\n" + detail)
+                        .collect(joining());
+            }
             var out = new Encoder().text("commons/ticket/1");
             secret.encode(out);
-            seeds.add(Hash.of(out.text(register).text(person).varint(namesakes.merge(person, 1, Integer::sum))));
+            seeds.add(Hash.of(out.text(register).text(person).varint(alike.merge(person, 1, Integer::sum))));
         }
         return seeds;
     }

@@ -152,7 +152,7 @@ public record RegisterInviter(LedgerClient client, Member steward, Hash secret, 
                     "this register has opened account "
                             + AccountName.of(
                                     unmatched.values().iterator().next().counterparty())
-                            + " for a name that is not in the file, or from another device, and that could be "
+                            + " for a name that is not in the file, a namesake whose row has changed, or from another device, and that could be "
                             + fresh.getFirst().name()
                             + ". Use the names and the device as they were, or give only the new members, as a register of another name");
         }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.SequenceReader;
 
@@ -46,7 +45,7 @@ record CsvGrid(Path file, Charset encoding, char separator) implements Grid {
         try {
             CsvRecord record = records.next();
             if (!record.getFields().getLast().endsWith(END) || records.hasNext()) {
-                return Optional.of(new SheetLine(record.getStartingLineNumber(), record.getFields(), Set.of()));
+                return Optional.of(SheetLine.of(record.getStartingLineNumber(), record.getFields(), List.of(), false));
             }
             if (!record.getFields().equals(List.of(END))) {
                 throw new IllegalArgumentException(

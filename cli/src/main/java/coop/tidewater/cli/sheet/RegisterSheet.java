@@ -30,6 +30,7 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
     private static final Column NAME =
             Column.required("name", "membername", "fullname", "member", "lastname", "surname", "familyname");
     private static final Column FIRST_NAME = Column.optional(List.of("firstname", "givenname", "forename"), List.of());
+    private static final Column SURNAME = Column.optional(List.of("surname", "lastname", "familyname"), List.of());
     private static final Column BALANCE = Column.optional(
             List.of("balance", "openingbalance", "credits", "amount"),
             List.of(".*(balance|amount|saldo|solde|debt|arrears).*|owe[ds]|credit|debit"));
@@ -40,14 +41,15 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
 
     public static RegisterSheet read(Path file, Dialect dialect) throws IOException {
         var sheet = new RegisterSheet(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        SheetKind kind = SheetKind.of(NAME, FIRST_NAME, BALANCE.in(dialect.unit()), LIMIT.in(dialect.unit()))
+        SheetKind kind = SheetKind.of(NAME, FIRST_NAME, SURNAME, BALANCE.in(dialect.unit()), LIMIT.in(dialect.unit()))
                 .summing(BALANCE);
         var seen = new HashSet<List<String>>();
         new SheetReader(file, kind, dialect, "nothing was sent").forEachRow(row -> {
             if (sheet.headings.isEmpty()) {
                 sheet.headings.addAll(row.headings());
             }
-            sheet.rows.add(new MemberRegister.Row(nameIn(row), row.amountOrZero(BALANCE), row.amountOrZero(LIMIT)));
+            sheet.rows.add(new MemberRegister.Row(
+                    nameIn(row), row.amountOrZero(BALANCE), row.amountOrZero(LIMIT), row.otherCells()));
             sheet.cells.add(row.cells());
             MalformedException.require(
                     sheet.rows.getLast().balance() == 0 || seen.add(sheet.cells.getLast()),
@@ -61,12 +63,17 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
 
     private static String nameIn(SheetRow row) {
         String first = row.text(FIRST_NAME);
-        String rest = row.text(NAME);
-        String whole = (" " + rest + " ").contains(" " + first + " ") && !rest.equals(first)
-                ? rest
-                : (first + " " + rest).strip();
+        String name = row.text(NAME);
+        String last = row.text(SURNAME);
+        String whole = ((holds(name, first) && !name.equals(first) ? "" : first) + " " + name + " "
+                        + (holds(name, last) ? "" : last))
+                .strip();
         MalformedException.require(whole.codePoints().anyMatch(Character::isLetter), "it has no name");
         return Normalizer.normalize(whole, Normalizer.Form.NFC);
+    }
+
+    private static boolean holds(String name, String part) {
+        return (" " + name + " ").contains(" " + part + " ");
     }
 
     /** The links are secrets, so only its owner can read the file. Word processors need the byte order mark. */

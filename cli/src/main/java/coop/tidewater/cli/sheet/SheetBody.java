@@ -11,13 +11,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tells a sheet's rows from its titles and totals, and refuses a line that could be read in two ways. It is given the lines in order. */
 final class SheetBody {
     private static final Pattern TOTAL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum|summe|gesamt):?");
     private static final Pattern LONG_TOTAL =
-            Pattern.compile("(?i)(grand |sub-?)?totals?:? (\\(|\\d|of |for |members|balance).*");
+            Pattern.compile("(?i)(grand |sub-?)?totals?:? (\\(|\\d|\\p{Sc}|of |for |members|balance).*");
+    private static final Pattern CURRENCY_AT_THE_END = Pattern.compile(" [A-Z]{3}$");
+    private static final Pattern LIKE_A_TOTAL =
+            Pattern.compile("(?i)\\b((sub)?tota(a?l|ux)|gesamt|(sum|summ[ae]|suma|somm[ae])\\b)");
+
+    /** With fewer rows above it, a balance is too often their sum by chance. */
+    private static final int ROWS_OF_A_TELLING_SUM = 3;
+
+    private static final String COULD_BE_A_TOTAL =
+            "its balance is the sum of the rows above: call it Total if it is one, and otherwise move it up";
+
     /** Longer than "none", which may stand for an amount. */
     private static final Pattern HEADING = Pattern.compile("\\p{L}\\D{4,}");
 
@@ -32,6 +43,8 @@ final class SheetBody {
 
     private long sum;
     private long sumAtLastTotal;
+    private int rowsWithAmounts;
+    private OptionalLong lastLineIfASum = OptionalLong.empty();
     private boolean isRagged;
     private boolean hasSoughtMark;
     private Optional<DecimalMark> mark;
@@ -43,12 +56,21 @@ final class SheetBody {
         this.kind = kind;
         this.header = header;
         this.grid = grid;
-        List<String> folded = header.cells().stream().map(Column::fold).toList();
+        List<String> folded = header.asHeadings();
         String where = "line " + header.number() + ": ";
         for (Column column : kind.columns()) {
             List<Integer> found = column.placesIn(folded);
             require(found.size() <= 1, where + "two columns could be the " + column.name() + ": rename one");
-            found.forEach(place -> places.put(column.name(), place));
+            for (int place : found) {
+                places.put(column.name(), place);
+                require(
+                        !(grid instanceof XlsxGrid worksheet
+                                        && worksheet.layout().hides(place))
+                                || kind.key()
+                                        .filter(key -> key.column().equals(column))
+                                        .isPresent(),
+                        where + "the column '" + header.cell(place) + "' is hidden: show it, or rename it");
+            }
             for (String heading : found.isEmpty() ? header.cells() : List.<String>of()) {
                 require(
                         column.doubtful().stream().noneMatch(Column.fold(heading)::matches),
@@ -58,9 +80,23 @@ final class SheetBody {
         }
     }
 
-    /** Sorting a sheet may move its header down among the rows. */
-    void requireTitle(SheetLine above) {
+    /**
+     * Sorting a sheet may move its header down among the rows. Only their order then tells names that stand alone from titles.
+     *
+     * @param top the sheet's first lines, with the titles and the header
+     */
+    void requireTitles(List<SheetLine> titles, List<SheetLine> top) {
+        List<String> names = top.stream()
+                .map(line -> Column.fold(cell(line, kind.required().getFirst())))
+                .map(name -> name.substring(0, Math.min(1, name.length())))
+                .toList();
+        boolean isSorted = names.equals(names.stream().sorted().toList());
+        titles.forEach(title -> requireTitle(title, isSorted));
+    }
+
+    private void requireTitle(SheetLine above, boolean isSorted) {
         boolean isLone = kind.key().isEmpty()
+                && !isSorted
                 && above.cells().stream().filter(cell -> !cell.isEmpty()).count() == 1;
         boolean headsTheAmounts = kind.key().isEmpty()
                 && kind.summed()
@@ -76,7 +112,8 @@ final class SheetBody {
         if (line.cells().equals(header.cells())) {
             return Optional.empty();
         }
-        var row = new SheetRow(header, line, places, dialect.unit(), this::mark);
+        var row = new SheetRow(header, line, places, grid, dialect.unit(), this::mark);
+        lastLineIfASum = OptionalLong.empty();
         if (grid instanceof CsvGrid csv) {
             checkCuts(line, csv.separator());
         }
@@ -91,8 +128,29 @@ final class SheetBody {
             sumAtLastTotal = sum;
             return Optional.empty();
         }
-        sum += kind.summed().map(row::amountOrZero).orElse(0L);
+        require(!line.isHidden(), "it is hidden, as by a filter: show the row, or delete it");
+        long amount = kind.summed().map(row::amountOrZero).orElse(0L);
+        if (kind.key().isEmpty()) {
+            checkRowOfNames(line, amount);
+        }
+        sum += amount;
+        rowsWithAmounts += amount == 0 ? 0 : 1;
         return Optional.of(row);
+    }
+
+    /** Where any text could be a row, a header or a total that is not known for one would get an account. */
+    private void checkRowOfNames(SheetLine line, long amount) {
+        List<String> folded = line.asHeadings();
+        require(
+                !kind.required().stream()
+                        .allMatch(column -> folded.contains(column.name())
+                                || column.headings().contains(Column.fold(cell(line, column)))),
+                "it names the columns again, but not as line " + header.number() + " does: remove one of the two");
+        if (amount != 0 && (amount == sum || amount == sum - sumAtLastTotal)) {
+            require(line.cells().stream().noneMatch(LIKE_A_TOTAL.asPredicate()), COULD_BE_A_TOTAL);
+            lastLineIfASum =
+                    rowsWithAmounts >= ROWS_OF_A_TELLING_SUM ? OptionalLong.of(line.number()) : OptionalLong.empty();
+        }
     }
 
     /** It takes a second pass over the file, which few need. */
@@ -103,7 +161,7 @@ final class SheetBody {
             try (Stream<SheetLine> lines = grid.lines()) {
                 mark = DecimalMark.shownBy(
                         lines.filter(line -> line.number() > header.number()
-                                        && !line.ofNumbers().contains(place))
+                                        && line.numberAt(place).isEmpty())
                                 .map(line -> line.cell(place)),
                         dialect.unit());
             } catch (IOException e) {
@@ -136,14 +194,21 @@ final class SheetBody {
     }
 
     /** Where any text could be a row, a label such as "Total (40 members)" counts too. The sum then confirms it, or the sheet is refused. */
-    private static boolean isTotalOfNames(SheetLine line, String amount) {
-        List<String> words = line.cells().stream()
-                .filter(cell -> !cell.equals(amount) && cell.chars().anyMatch(Character::isLetter))
+    private boolean isTotalOfNames(SheetLine line, String amount) {
+        Stream<String> labels = amount.isEmpty()
+                ? line.cells().stream()
+                : IntStream.range(0, line.cells().size())
+                        .filter(place -> places.containsValue(place) || !isRow(line))
+                        .mapToObj(line::cell);
+        List<String> words = labels.filter(
+                        cell -> !cell.equals(amount) && cell.chars().anyMatch(Character::isLetter))
                 .toList();
-        return words.size() == 1
-                && (TOTAL.matcher(words.getFirst()).matches()
-                        || (!amount.isEmpty()
-                                && LONG_TOTAL.matcher(words.getFirst()).matches()));
+        String label = words.size() == 1 ? words.getFirst() : "";
+        return amount.isEmpty()
+                ? TOTAL.matcher(label).matches() && !label.equalsIgnoreCase("sum")
+                : TOTAL.matcher(CURRENCY_AT_THE_END.matcher(label).replaceFirst(""))
+                                .matches()
+                        || LONG_TOTAL.matcher(label).matches();
     }
 
     private void checkCuts(SheetLine line, char separator) {
@@ -173,8 +238,9 @@ final class SheetBody {
                 .isPresent();
     }
 
-    /** Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two. */
-    void requireNoSplitNumber() {
+    void requireASoundEnd() {
+        require(lastLineIfASum.isEmpty(), "line " + lastLineIfASum.orElse(0) + ": " + COULD_BE_A_TOTAL);
+        // Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two.
         lineOfSplitNumber.ifPresent(
                 line -> require(
                         !isRagged,

@@ -31,7 +31,14 @@ public record SheetKind(List<Column> columns, Optional<Key> key, Optional<Column
     }
 
     boolean isHeader(SheetLine line) {
-        List<String> folded = line.cells().stream().map(Column::fold).toList();
+        List<String> folded = line.asHeadings();
         return required().stream().noneMatch(column -> column.placesIn(folded).isEmpty());
+    }
+
+    long columnsNamedBy(SheetLine line) {
+        List<String> folded = line.asHeadings();
+        return columns.stream()
+                .filter(column -> !column.placesIn(folded).isEmpty())
+                .count();
     }
 }

@@ -1,22 +1,37 @@
 package coop.tidewater.cli.sheet;
 
+import java.math.BigDecimal;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 
 /**
  * A row of a file, without the white space round its cells.
  *
  * @param number of its first line in a CSV file, or of its row in a worksheet
  * @param ofSeveralLines those cells that had a line break, if only at an end
- * @param ofNumbers the places of a workbook's cells that hold a number, and not its text
+ * @param stored the same cells as a workbook holds them. A text has none
  */
-record SheetLine(long number, List<String> cells, List<String> ofSeveralLines, Set<Integer> ofNumbers) {
-    SheetLine(long number, List<String> written, Set<Integer> ofNumbers) {
-        this(
+record SheetLine(
+        long number, List<String> cells, List<String> ofSeveralLines, List<XlsxCell> stored, boolean isHidden) {
+    static SheetLine of(long number, List<String> written, List<XlsxCell> stored, boolean isHidden) {
+        return new SheetLine(
                 number,
                 written.stream().map(SheetLine::trimmed).toList(),
                 written.stream().filter(SheetRow::spansLines).toList(),
-                ofNumbers);
+                stored,
+                isHidden);
+    }
+
+    Optional<XlsxCell> storedAt(int place) {
+        return place >= 0 && place < stored.size() ? Optional.of(stored.get(place)) : Optional.empty();
+    }
+
+    Optional<BigDecimal> numberAt(int place) {
+        return storedAt(place).flatMap(XlsxCell::number);
+    }
+
+    List<String> asHeadings() {
+        return cells.stream().map(Column::fold).toList();
     }
 
     /** Empty if the row has no such cell. */

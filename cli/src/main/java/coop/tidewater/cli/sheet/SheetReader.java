@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
@@ -43,24 +45,40 @@ public record SheetReader(Path file, SheetKind kind, Dialect dialect, String con
                 return;
             }
             try (ReadableWorkbook book = XlsxGrid.open(file)) {
-                List<Grid> worksheets = withAHeader(XlsxGrid.allOf(book));
-                require(
-                        worksheets.size() == 1,
-                        worksheets.size() + " worksheets have these columns: save the one that is meant by itself");
-                read(worksheets.getFirst(), row);
+                read(meantOf(XlsxGrid.allOf(file, book)), row);
             }
         } catch (IllegalArgumentException | MalformedException e) {
             throw refusal(List.of(String.valueOf(e.getMessage())));
         }
     }
 
-    private List<Grid> withAHeader(List<Grid> grids) throws IOException {
-        var found = new ArrayList<Grid>();
-        for (Grid grid : grids) {
-            try (Stream<SheetLine> lines = grid.lines()) {
-                if (lines.filter(SheetLine::hasContent)
-                        .limit(MAX_TITLE_ROWS + 1)
-                        .anyMatch(kind::isHeader)) {
+    /** The worksheet that its author had open may be the one that is meant, under a heading that we do not know. */
+    private XlsxGrid meantOf(List<XlsxGrid> worksheets) throws IOException {
+        List<XlsxGrid> found = withAHeader(worksheets);
+        require(
+                found.size() == 1,
+                found.size() + " worksheets have these columns: save the one that is meant by itself");
+        XlsxGrid meant = found.getFirst();
+        for (XlsxGrid other : worksheets) {
+            require(
+                    other.equals(meant) || !other.isOpen() || !beginsWith(other, line -> kind.columnsNamedBy(line) > 0),
+                    "the worksheet '" + other.name() + "' is open, but only '" + meant.name()
+                            + "' has the columns: mend the headings, or save the file with the one open that is meant");
+        }
+        return meant;
+    }
+
+    private static boolean beginsWith(Grid grid, Predicate<SheetLine> wanted) throws IOException {
+        try (Stream<SheetLine> lines = grid.lines()) {
+            return lines.filter(SheetLine::hasContent).limit(MAX_TITLE_ROWS + 1).anyMatch(wanted);
+        }
+    }
+
+    private <G extends Grid> List<G> withAHeader(List<G> grids) throws IOException {
+        var found = new ArrayList<G>();
+        for (G grid : grids) {
+            try {
+                if (beginsWith(grid, kind::isHeader)) {
                     found.add(grid);
                 }
             } catch (IllegalArgumentException e) {
@@ -80,15 +98,23 @@ public record SheetReader(Path file, SheetKind kind, Dialect dialect, String con
     private void read(Grid grid, Consumer<SheetRow> row) throws IOException {
         try (Stream<SheetLine> all = grid.lines()) {
             Iterator<SheetLine> lines = all.filter(SheetLine::hasContent).iterator();
-            var top = new ArrayList<>(List.of(lines.next()));
-            while (!kind.isHeader(top.getLast())) {
+            var top = new ArrayList<SheetLine>();
+            while (top.size() <= MAX_TITLE_ROWS && lines.hasNext()) {
                 top.add(lines.next());
             }
-            var body = new SheetBody(kind, top.removeLast(), grid, dialect);
-            top.forEach(body::requireTitle);
+            // A title may hold a heading too, as "Name:" is one. Of those that name the most columns, this is the
+            // first.
+            SheetLine header = top.stream()
+                    .filter(kind::isHeader)
+                    .max(Comparator.comparingLong(kind::columnsNamedBy))
+                    .orElseThrow();
+            List<SheetLine> titles = top.subList(0, top.indexOf(header));
+            Iterator<SheetLine> first = top.listIterator(titles.size() + 1);
+            var body = new SheetBody(kind, header, grid, dialect);
+            body.requireTitles(titles, top);
             var complaints = new ArrayList<String>();
-            while (complaints.size() < MAX_COMPLAINTS && lines.hasNext()) {
-                SheetLine line = lines.next();
+            while (complaints.size() < MAX_COMPLAINTS && (first.hasNext() || lines.hasNext())) {
+                SheetLine line = (first.hasNext() ? first : lines).next();
                 try {
                     body.rowOf(line).ifPresent(row);
                 } catch (IllegalArgumentException | MalformedException e) {
@@ -98,7 +124,7 @@ public record SheetReader(Path file, SheetKind kind, Dialect dialect, String con
             if (!complaints.isEmpty()) {
                 throw refusal(complaints);
             }
-            body.requireNoSplitNumber();
+            body.requireASoundEnd();
         }
     }
 

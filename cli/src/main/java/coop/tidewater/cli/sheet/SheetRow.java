@@ -14,6 +14,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,6 +51,7 @@ public final class SheetRow {
     private final SheetLine header;
     private final SheetLine line;
     private final Map<String, Integer> places;
+    private final Grid grid;
     private final Unit unit;
     private final Supplier<Optional<DecimalMark>> mark;
 
@@ -58,8 +60,10 @@ public final class SheetRow {
             SheetLine header,
             SheetLine line,
             Map<String, Integer> places,
+            Grid grid,
             Unit unit,
             Supplier<Optional<DecimalMark>> mark) {
+        this.grid = grid;
         this.unit = unit;
         this.mark = mark;
         this.line = line;
@@ -92,9 +96,38 @@ public final class SheetRow {
         return text;
     }
 
-    /** Empty if the sheet has no such column. */
+    /** Those of the columns that are not read. */
+    List<String> otherCells() {
+        return IntStream.range(0, header.cells().size())
+                .filter(place -> !places.containsValue(place))
+                .mapToObj(line::cell)
+                .toList();
+    }
+
+    /** As its author saw it. Empty if the sheet has no such column. */
     public String text(Column column) {
-        String text = intact(line.cell(places.getOrDefault(column.name(), -1)));
+        return text(column, _ -> true);
+    }
+
+    /** For a cell whose value counts, whatever format shows it. */
+    private String value(Column column) {
+        return text(column, doubt -> doubt != XlsxCell.Doubt.FORMAT);
+    }
+
+    private int placeOf(Column column) {
+        return places.getOrDefault(column.name(), -1);
+    }
+
+    private String text(Column column, Predicate<XlsxCell.Doubt> matters) {
+        int place = placeOf(column);
+        Optional<XlsxCell.Doubt> doubt =
+                grid instanceof XlsxGrid worksheet && worksheet.layout().joinsTheRowAbove(line.number(), place)
+                        ? Optional.of(XlsxCell.Doubt.MERGED)
+                        : line.storedAt(place).flatMap(XlsxCell::doubt).filter(matters);
+        if (doubt.isPresent()) {
+            throw new IllegalArgumentException("the " + column.name() + " " + doubt.get().complaint);
+        }
+        String text = intact(line.cell(place));
         if (!column.maySpanLines() && spansLines(text)) {
             throw new IllegalArgumentException("the " + column.name() + " must be on one line");
         }
@@ -116,24 +149,24 @@ public final class SheetRow {
 
     /** For a column in which nothing is written as an empty cell or, as accountants do, as a dash. */
     public long amountOrZero(Column column) {
-        return NOTHING.matcher(text(column)).matches() ? 0 : amount(column);
+        return NOTHING.matcher(value(column)).matches() ? 0 : amount(column);
     }
 
     private long number(Column column, Unit counted) {
-        String text = text(column);
-        long number = line.ofNumbers().contains(places.getOrDefault(column.name(), -1))
-                ? stored(new BigDecimal(text), counted)
-                : written(text, counted);
+        String text = value(column);
+        long number = line.numberAt(placeOf(column))
+                .map(value -> stored(value, counted))
+                .orElseGet(() -> written(text, counted));
         require(Math.abs(number) <= MAX_AMOUNT, "'" + text + "' is too large");
         return number;
     }
 
     private static long stored(BigDecimal value, Unit counted) {
         require(
-                value.precision() - value.scale() + counted.decimals() <= XlsxGrid.MAX_EXACT_DIGITS,
+                value.precision() - value.scale() + counted.decimals() <= XlsxCell.MAX_EXACT_DIGITS,
                 "a spreadsheet cannot hold '" + value.toPlainString()
                         + "' exactly: format the column as text, and enter it again");
-        BigDecimal meant = value.round(new MathContext(XlsxGrid.MAX_EXACT_DIGITS))
+        BigDecimal meant = value.round(new MathContext(XlsxCell.MAX_EXACT_DIGITS))
                 .setScale(MAX_MEANT_DECIMALS, RoundingMode.HALF_UP);
         return counted.parse(meant.stripTrailingZeros().toPlainString(), Optional.of(DecimalMark.POINT));
     }
@@ -148,7 +181,7 @@ public final class SheetRow {
     }
 
     public long account(Column column) {
-        String text = AS_TEXT.matcher(text(column)).replaceAll("");
+        String text = AS_TEXT.matcher(value(column)).replaceAll("");
         if (!DATE.matcher(text).matches()) {
             return AccountName.parse(text);
         }
@@ -175,7 +208,7 @@ public final class SheetRow {
 
     /** An empty cell says no. */
     public boolean isYes(Column column) {
-        String text = text(column);
+        String text = value(column);
         Matcher answer = YES_OR_NO.matcher(text);
         require(text.isEmpty() || answer.matches(), "'" + text + "' is neither yes nor no");
         return !text.isEmpty() && answer.group(1) != null;

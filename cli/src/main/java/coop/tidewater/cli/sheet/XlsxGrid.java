@@ -1,33 +1,35 @@
 package coop.tidewater.cli.sheet;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
-import org.dhatim.fastexcel.reader.Cell;
+import javax.xml.stream.XMLStreamException;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.ReadingOptions;
 import org.dhatim.fastexcel.reader.Row;
+import org.dhatim.fastexcel.reader.SheetVisibility;
 import org.jspecify.annotations.Nullable;
 
-/** A worksheet. Its cells are their values, whatever format shows them, and hidden rows count as they do when it is saved as CSV. */
-record XlsxGrid(ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet worksheet) implements Grid {
+/** A worksheet that is not hidden. */
+final class XlsxGrid implements Grid {
     private static final long MAX_UNPACKED_BYTES = 256L << 20;
 
-    /** A spreadsheet keeps 15 digits, so it may have rounded a longer number. */
-    static final int MAX_EXACT_DIGITS = 15;
+    private final Path file;
+    private final ReadableWorkbook book;
+    private final org.dhatim.fastexcel.reader.Sheet worksheet;
+    private @Nullable XlsxLayout layout;
 
-    private static final Pattern LITERALS_IN_A_FORMAT = Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].");
-    private static final Pattern DATE_IN_A_FORMAT = Pattern.compile("(?i)yy|mmm|m.?d|d.?m");
+    private XlsxGrid(Path file, ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet worksheet) {
+        this.file = file;
+        this.book = book;
+        this.worksheet = worksheet;
+    }
 
     static ReadableWorkbook open(Path file) throws IOException {
         try (var zip = new ZipFile(file.toFile())) {
@@ -40,10 +42,30 @@ record XlsxGrid(ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet workshe
         }
     }
 
-    static List<Grid> allOf(ReadableWorkbook book) {
+    static List<XlsxGrid> allOf(Path file, ReadableWorkbook book) {
         return book.getSheets()
-                .<Grid>map(worksheet -> new XlsxGrid(book, worksheet))
+                .filter(worksheet -> worksheet.getVisibility() == SheetVisibility.VISIBLE)
+                .map(worksheet -> new XlsxGrid(file, book, worksheet))
                 .toList();
+    }
+
+    String name() {
+        return worksheet.getName();
+    }
+
+    /** Whether it was on the screen when the file was saved. */
+    boolean isOpen() {
+        return book.getActiveSheet().filter(worksheet::equals).isPresent();
+    }
+
+    /** It takes another pass over the worksheet, so it is made only when it is needed. */
+    XlsxLayout layout() {
+        try {
+            layout = layout == null ? new XlsxLayout(file, worksheet.getId()) : layout;
+            return layout;
+        } catch (IOException | XMLStreamException | RuntimeException e) {
+            throw damaged(e);
+        }
     }
 
     @Override
@@ -69,40 +91,14 @@ record XlsxGrid(ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet workshe
     }
 
     private SheetLine lineOf(Row row) {
-        return new SheetLine(
-                row.getRowNum(),
-                row.stream().map(this::textOf).toList(),
-                row.stream()
-                        .filter(cell -> cell != null && cell.getValue() instanceof BigDecimal && !isDate(cell))
-                        .map(Cell::getColumnIndex)
-                        .collect(Collectors.toSet()));
-    }
-
-    private String textOf(@Nullable Cell cell) {
-        if (cell == null || cell.getValue() == null) {
-            return "";
-        }
-        if (!(cell.getValue() instanceof BigDecimal stored)) {
-            return cell.getValue().toString();
-        }
-        BigDecimal number = BigDecimal.valueOf(stored.doubleValue()).stripTrailingZeros();
-        if (isDate(cell)) {
-            LocalDate dayZero = book.isDate1904() ? LocalDate.of(1904, 1, 1) : LocalDate.of(1899, 12, 30);
-            return dayZero.plusDays(number.intValue()).toString();
-        }
-        return number.precision() - number.scale() > MAX_EXACT_DIGITS
-                ? String.format(Locale.ROOT, "%e", number)
-                : number.toPlainString();
-    }
-
-    private static boolean isDate(Cell cell) {
-        String format = cell.getDataFormatString();
-        Integer builtIn = cell.getDataFormatId();
-        return format == null
-                ? builtIn != null && builtIn >= 14 && builtIn <= 22
-                : DATE_IN_A_FORMAT
-                        .matcher(LITERALS_IN_A_FORMAT.matcher(format).replaceAll(""))
-                        .find();
+        LocalDate dayZero = book.isDate1904() ? LocalDate.of(1904, 1, 1) : LocalDate.of(1899, 12, 30);
+        List<XlsxCell> cells = row.stream()
+                .map(cell -> XlsxCell.of(
+                        cell,
+                        dayZero,
+                        formula -> layout().givesText(formula.getAddress().toString())))
+                .toList();
+        return SheetLine.of(row.getRowNum(), cells.stream().map(XlsxCell::text).toList(), cells, row.isHidden());
     }
 
     /** The library has no exception of its own for most kinds of damage. */
