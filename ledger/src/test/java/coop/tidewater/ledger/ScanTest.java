@@ -111,6 +111,10 @@ class ScanTest {
             assertThatThrownBy(() -> scan(store, 0))
                     .isInstanceOfSatisfying(
                             StoreException.class, e -> assertThat(e.isDamage()).isTrue());
+            // Whatever the reader makes of it, the writer hears of it.
+            assertThatThrownBy(() -> store.write(List.of(Run.of(Table.BLOCK_HEADERS, 1, new byte[1]))))
+                    .isInstanceOfSatisfying(
+                            StoreException.class, e -> assertThat(e.isDamage()).isTrue());
         }
     }
 

@@ -34,7 +34,7 @@ final class Lifecycle {
         RESTARTING(Phase.STARTING, ""),
         /** It has stopped, and the supervisor has yet to look at why. */
         FAILED(Phase.HALTED, ""),
-        AWAITING_ROOM(Phase.HALTED, ""),
+        AWAITING_DISK(Phase.HALTED, ""),
         /** Until a person has looked. */
         HALTED(Phase.HALTED, "");
 

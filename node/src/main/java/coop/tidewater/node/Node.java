@@ -116,6 +116,7 @@ public final class Node implements AutoCloseable {
         var stopwatch = new Stopwatch();
         stopwatch.lap("Java");
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
+        data.takeBackSoundLedger();
         data.carryOver(genesis);
         // From here on, nothing that it has said towards a rescue is its last word.
         data.remove(DataFolder.RescueFile.NOTES);
@@ -290,9 +291,9 @@ public final class Node implements AutoCloseable {
         loop.lifecycle().settle(Lifecycle.State.HALTED);
     }
 
-    /** For one that has stopped, and is to start again once its disk has room. */
-    void awaitRoom() {
-        loop.lifecycle().settle(Lifecycle.State.AWAITING_ROOM);
+    /** For one that has stopped, and is to start again once its disk has room and works. */
+    void awaitDisk() {
+        loop.lifecycle().settle(Lifecycle.State.AWAITING_DISK);
     }
 
     Lifecycle.State state() {

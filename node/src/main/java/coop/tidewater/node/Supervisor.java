@@ -13,6 +13,7 @@ import coop.tidewater.node.rescue.LateDisk;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node running through the troubles that it can mend by itself: a damaged ledger, a block that differs from the
- * certified one, and a full disk. Each is mended by stopping and starting again, which is always safe, and which checks
+ * certified one, and a disk that is full or gives errors. Each is mended by stopping and starting again, which is always safe, and which checks
  * the state against a certified root. After any other halt the node stays up, to say why, until a person has looked.
  */
 public final class Supervisor implements AutoCloseable {
@@ -49,6 +51,7 @@ public final class Supervisor implements AutoCloseable {
     private final Platform platform;
     private final LongSupplier freeBytes;
     private final RepairLimit repairs = new RepairLimit();
+    private final Retries retries = new Retries();
     /** Absent while it starts again, so that two states are never in the heap at once. */
     private volatile @Nullable Node node;
 
@@ -65,7 +68,7 @@ public final class Supervisor implements AutoCloseable {
         this.tap = tap;
         this.config = config;
         this.freeBytes = freeBytes;
-        this.node = start(isRestored);
+        this.node = start(isRestored, Supervisor::saysNoRoom);
     }
 
     public NodeStatus status() {
@@ -86,14 +89,14 @@ public final class Supervisor implements AutoCloseable {
                 if (free < RESERVE_BYTES) {
                     node().halt("the disk of %s is full. Nothing is lost, and the node goes on once %d MB are free"
                             .formatted(config.dataFolder(), 2 * RESERVE_BYTES / 1_000_000));
-                    node().awaitRoom();
+                    node().awaitDisk();
                 }
             }
             case RESTARTING, FAILED ->
                 node().failure().ifPresentOrElse(failure -> judge(failure, free), () -> node().stayHalted());
-            case AWAITING_ROOM -> {
-                if (free >= 2 * RESERVE_BYTES && canMakeFiles()) {
-                    restartAfter(_ -> "the disk has room again");
+            case AWAITING_DISK -> {
+                if (free >= 2 * RESERVE_BYTES && retries.isDue(platform.clock().nowMillis()) && canMakeFiles()) {
+                    restartAfter(_ -> "the disk takes writes again");
                 }
             }
             case HALTED -> {}
@@ -102,16 +105,21 @@ public final class Supervisor implements AutoCloseable {
 
     /** A repair needs room too, so on a full disk any other failure is left for later. */
     private void judge(Throwable failure, long free) {
-        if (free < RESERVE_BYTES ? isOfTheDisk(failure) : isForLackOfRoom(failure)) {
-            node().awaitRoom();
+        if (saysNoRoom(failure) || (free < RESERVE_BYTES && isOfTheDisk(failure))) {
+            node().awaitDisk();
+        } else if (mayPass(failure)) {
+            retries.failed(platform.clock().nowMillis());
+            node().awaitDisk();
         } else if (free >= RESERVE_BYTES) {
             repair(failure);
         }
     }
 
-    /** The count of free bytes shows neither a lack of inodes nor a quota. The system's words may be in another language. */
-    private boolean isForLackOfRoom(Throwable failure) {
-        return saysNoRoom(failure) || (isOfTheDisk(failure) && !isDamage(failure) && !canMakeFiles());
+    /** Such as a lack of inodes or of descriptors, or a volume that is away for a while. */
+    private static boolean mayPass(Throwable failure) {
+        return causesOf(failure)
+                .anyMatch(cause ->
+                        cause instanceof IOException || (cause instanceof StoreException store && store.mayPass()));
     }
 
     private static boolean isOfTheDisk(Throwable failure) {
@@ -165,7 +173,7 @@ public final class Supervisor implements AutoCloseable {
             return;
         }
         // Only certified blocks reach the disk, so a divergence says nothing against it, unless a rescue gave them up.
-        boolean distrustsDisk = isDamage || (failure instanceof DivergenceException lost && lost.isOnDisk());
+        boolean isGivenUp = failure instanceof DivergenceException lost && lost.isOnDisk();
         restartAfter(data -> {
             if (failure instanceof DivergenceException divergence) {
                 if (divergence.firstGivenUpHeight().isPresent()) {
@@ -178,8 +186,11 @@ public final class Supervisor implements AutoCloseable {
             if (failure instanceof DivergenceException divergence && divergence.isInTheLog()) {
                 Recovery.abandonLog(config, data, divergence.firstOpenEpoch());
             }
+            if (isGivenUp) {
+                data.declare(DataFolder.Origin.RESTORED);
+            }
             return "the evidence is in " + evidence
-                    + (distrustsDisk ? ", and the ledger in " + data.setLedgerAside() : "");
+                    + (isDamage || isGivenUp ? ", and the ledger in " + data.setLedgerAside() : "");
         });
     }
 
@@ -196,11 +207,20 @@ public final class Supervisor implements AutoCloseable {
         lastStatus = status();
         node().close();
         node = null;
-        apply(remedy);
-        node = start(false);
+        try {
+            apply(remedy);
+        } catch (SetupException | StoreException | UncheckedIOException e) {
+            if (!mayPass(e)) {
+                throw e;
+            }
+            // As after a crash at this point, the node meets the same trouble again.
+            LOG.log(WARNING, e.getMessage());
+        }
+        node = start(false, Supervisor::mayPass);
     }
 
-    private Node start(boolean isRestored) {
+    /** @param isWaitedOut at a first start most errors are of the set-up, and its operator is there to read them */
+    private Node start(boolean isRestored, Predicate<Throwable> isWaitedOut) {
         if (Files.isDirectory(config.dataFolder()) && (freeBytes.getAsLong() < 2 * RESERVE_BYTES || !canMakeFiles())) {
             makeRoom();
         }
@@ -208,10 +228,13 @@ public final class Supervisor implements AutoCloseable {
             try {
                 return startOnASoundLedger(isRestored);
             } catch (SetupException e) {
-                if (!saysNoRoom(e)) {
+                if (!isWaitedOut.test(e)) {
                     throw e;
                 }
-                LOG.log(WARNING, e.getMessage() + ". Nothing is lost, and the node starts once there is room");
+                LOG.log(
+                        WARNING,
+                        e.getMessage() + ". Nothing is lost, and the node starts once "
+                                + (saysNoRoom(e) ? "there is room" : "that has passed"));
                 LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
             }
         }

@@ -12,6 +12,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
@@ -41,6 +42,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -402,6 +404,32 @@ class RecoveryTest {
     }
 
     @Test
+    void anErrorThatPassesCostsANodeOnlyARestartEvenIfItMeetsItAgainAsItStarts() throws Exception {
+        var errors = new AtomicInteger();
+        Runnable disk = () -> {
+            if (errors.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+                throw new StoreException("cannot read", new IOException("Input/output error"));
+            }
+        };
+        Tap applying = altering("apply", _ -> disk.run());
+        network.start(0, 1, 3);
+        startInProcess(2, new Tap() {
+            @Override
+            public Effects effects(Parts real) {
+                disk.run();
+                return applying.effects(real);
+            }
+        });
+        payThrough(2);
+
+        errors.set(2);
+        await(() -> errors.get() == 0);
+
+        payThrough(2);
+        assertThat(filesOf(2, "ledger-damaged")).isEmpty();
+    }
+
+    @Test
     @Tag("long")
     void soDoesOneThatFindsNoRoomAsItStarts() throws Exception {
         var failsOnce = new AtomicBoolean(true);
@@ -472,7 +500,35 @@ class RecoveryTest {
         network.start(0, 1, 2, 3);
         payThrough(1);
         network.kill(1);
-        try (Stream<Path> files = Files.list(network.node(1).data().resolve("ledger"))) {
+        damageAnOldPostOf(1);
+
+        network.start(1);
+        assertHoldsEverything(1);
+        payThrough(1);
+        assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
+        assertThat(network.outputOf(1)).contains("checksum mismatch");
+    }
+
+    /** Their event logs are sound, so they know what they have signed. */
+    @Test
+    @Tag("long")
+    void damagedLedgersOnHalfOfTheNodesNeedNoRescue() throws Exception {
+        network.start(0, 1, 2, 3);
+        payThrough(1);
+        payFor(2 * SNAPSHOT_BLOCKS);
+        network.kill(0, 1, 2, 3);
+        for (int id : List.of(1, 2)) {
+            Files.writeString(network.node(id).data().resolve("ledger/CURRENT"), "MANIFEST-999999\n");
+        }
+
+        network.start(0, 1, 2, 3);
+        payThrough(1);
+        assertHoldsEverything(2);
+        assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
+    }
+
+    private void damageAnOldPostOf(int id) throws IOException {
+        try (Stream<Path> files = Files.list(network.node(id).data().resolve("ledger"))) {
             for (Path file :
                     files.filter(any -> any.toString().endsWith(".sst")).toList()) {
                 byte[] bytes = Files.readAllBytes(file);
@@ -484,12 +540,6 @@ class RecoveryTest {
                 }
             }
         }
-
-        network.start(1);
-        assertHoldsEverything(1);
-        payThrough(1);
-        assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
-        assertThat(network.outputOf(1)).contains("checksum mismatch");
     }
 
     @Test

@@ -9,6 +9,8 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import coop.tidewater.ledger.archive.Checksum;
+import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.TornLog;
 import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.log.FolderDisk;
@@ -51,7 +53,7 @@ public final class DataFolder implements Closeable {
     private static final String DAMAGED_LEDGER = "ledger-damaged";
     private static final String ACCOUNT = "account.txt";
     private static final Pattern SET_ASIDE =
-            Pattern.compile(DAMAGED_LEDGER + "|" + VERSION_1_EVENTS + "|(events-damaged|evidence)-\\d+");
+            Pattern.compile(DAMAGED_LEDGER + "|" + VERSION_1_EVENTS + "|(ledger-damaged|events-damaged|evidence)-\\d+");
 
     /** Closing any channel to a file drops the whole process's lock on it, so a second one must not even be opened. */
     private static final Set<Path> LOCKED_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
@@ -307,12 +309,32 @@ public final class DataFolder implements Closeable {
         return has(DAMAGED_LEDGER);
     }
 
-    /** Keeps the ledger for inspection, in place of any that was kept before, and leaves the node without one. */
+    /**
+     * Keeps the ledger for inspection, and leaves the node without one. An earlier one stays too, since it may hold the last copy of something.
+     * The event log and the record of what the key has signed have checksums of their own, so the node still trusts them.
+     */
     public Path setLedgerAside() throws IOException {
-        declare(Origin.RESTORED);
-        Path aside = moveAside(ledger(), delete(folder.resolve(DAMAGED_LEDGER)));
+        Path aside = folder.resolve(DAMAGED_LEDGER);
+        if (hasDamagedLedger()) {
+            Files.move(aside, unused(DAMAGED_LEDGER + "-"));
+        }
+        moveAside(ledger(), aside);
         FolderDisk.syncFolder(folder);
         return aside;
+    }
+
+    /** Earlier releases took a {@link TornLog} for damage. Such a ledger is the node's again, unless it has got another state since. */
+    public void takeBackSoundLedger() throws IOException {
+        for (Path aside : filesIn(folder)) {
+            if (String.valueOf(aside.getFileName()).startsWith(DAMAGED_LEDGER)
+                    && TornLog.isOnlyFaultIn(aside)
+                    && !RocksStore.hasCheckpoint(ledger())) {
+                renameDurably(aside, folder.resolve(NEXT_LEDGER));
+                takeNextLedger();
+                TornLog.mend(ledger());
+                return;
+            }
+        }
     }
 
     /** Keeps an account of what went wrong, with the events that the node had ordered, in the folder that is returned. */
@@ -320,7 +342,7 @@ public final class DataFolder implements Closeable {
         Path evidence = Files.createDirectories(unused("evidence-"));
         Files.writeString(evidence.resolve(ACCOUNT), account + "\n", CREATE, WRITE, SYNC);
         for (Path segment : filesIn(events())) {
-            Files.copy(segment, evidence.resolve(segment.getFileName()));
+            FlatFolders.share(segment, evidence.resolve(segment.getFileName()));
         }
         return evidence;
     }
@@ -366,7 +388,9 @@ public final class DataFolder implements Closeable {
 
     /** A copy of the ledger, which shares its large files. */
     public Path copyLedgerToScratch() throws IOException {
-        return FlatFolders.copyLedger(ledger(), delete(folder.resolve(SCRATCH_COPY)));
+        Path copy = FlatFolders.copyLedger(ledger(), delete(folder.resolve(SCRATCH_COPY)));
+        TornLog.mend(copy);
+        return copy;
     }
 
     /** Leaves the reason for a halt where it outlasts the process. */
@@ -412,7 +436,11 @@ public final class DataFolder implements Closeable {
     }
 
     private boolean has(String name) {
-        return Files.exists(folder.resolve(name));
+        try {
+            return FlatFolders.exists(folder.resolve(name));
+        } catch (IOException e) {
+            throw SetupException.cannot("look for " + folder.resolve(name), e);
+        }
     }
 
     private String read(String name) throws IOException {

@@ -3,6 +3,7 @@ package coop.tidewater.node.config;
 import coop.tidewater.node.log.FolderDisk;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -12,8 +13,18 @@ import java.util.stream.Stream;
 final class FlatFolders {
     private FlatFolders() {}
 
+    /** {@link Files#exists} says no to a file that the disk has only failed to look up. */
+    static boolean exists(Path path) throws IOException {
+        try {
+            path.getFileSystem().provider().checkAccess(path);
+            return true;
+        } catch (NoSuchFileException absent) {
+            return false;
+        }
+    }
+
     static List<Path> filesIn(Path folder) throws IOException {
-        if (!Files.exists(folder)) {
+        if (!exists(folder)) {
             return List.of();
         }
         try (Stream<Path> files = Files.list(folder)) {
@@ -38,19 +49,21 @@ final class FlatFolders {
         Files.createDirectories(copy);
         for (Path file : filesIn(ledger)) {
             Path twin = copy.resolve(file.getFileName());
-            if (!isTable(file) || !link(twin, file)) {
+            if (isTable(file)) {
+                share(file, twin);
+            } else {
                 Files.copy(file, twin);
             }
         }
         return copy;
     }
 
-    private static boolean link(Path link, Path file) {
+    /** Takes no room, where the file can have a second name. */
+    static void share(Path file, Path twin) throws IOException {
         try {
-            Files.createLink(link, file);
-            return true;
+            Files.createLink(twin, file);
         } catch (IOException | UnsupportedOperationException cannotLink) {
-            return false;
+            Files.copy(file, twin);
         }
     }
 

@@ -77,7 +77,7 @@ public final class LastSigned {
 
     public static LastSigned read(Path keyFile, PublicKey key) throws IOException {
         var record = new LastSigned(keyFile, key);
-        byte[] bytes = Files.exists(record.file) ? Files.readAllBytes(record.file) : new byte[0];
+        byte[] bytes = FlatFolders.exists(record.file) ? Files.readAllBytes(record.file) : new byte[0];
         try {
             var in = new Decoder(bytes);
             long epoch = in.varint();
