@@ -43,7 +43,7 @@ final class DoctorCommand implements Task {
         var machine = new MachineChecks(config);
         check("config", () -> Finding.ok("node " + config.id() + " of network " + genesis.hash()));
         check("libraries", machine::libraries);
-        check("data", () -> machine.data(genesis.hash()));
+        check("data", () -> machine.data(genesis));
         check("founding", machine::founding);
         check("disk", machine::disk);
         check("ports", machine::ports);

@@ -101,9 +101,11 @@ final class FoundingCommands {
         Wallet wallet = home.wallet();
         NodeFolder node = nodeIn(wallet);
         Path file = wallet.path().resolve(DESCRIPTOR);
-        if (newNodeKey && Files.exists(node.keyFile()) && !node.lastSigned().isNew()) {
+        // A key that has signed nothing here may be in use all the same, since the node may run on another machine.
+        if (newNodeKey && Files.exists(node.keyFile())) {
             home.say("The old node key waits in " + new RetiredKeys(node.keyFile()).retire()
-                    + ". The node destroys it once the new one has its seat.");
+                    + ". The node destroys it once the new one has its seat. If the node runs elsewhere, take the new key"
+                    + " and its *.signed file there after the vote, and delete the old key in both places.");
         }
         if (!Files.exists(node.keyFile())) {
             require(

@@ -4,6 +4,7 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.node.DiskPruning;
 import coop.tidewater.node.Platform;
+import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +35,9 @@ final class PruneCommand implements Task {
     @Override
     public void perform() throws IOException {
         NodeConfig config = NodeConfig.read(file);
+        if (!DataFolder.isClaimed(config.dataFolder())) {
+            throw new CommandException("no node has run in " + config.dataFolder() + ", so there is nothing to prune");
+        }
         var pruning = new DiskPruning(config, Platform.system(config));
         if (isForced) {
             pruning.pruneByForce();

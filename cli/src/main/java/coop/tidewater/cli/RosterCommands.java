@@ -18,6 +18,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
@@ -101,7 +102,17 @@ final class RosterCommands {
 
     @Command(name = "replace", description = "Propose new keys for a seated node.")
     void replace(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
-        acting.perform(new Operation.Propose(new Change.Replace(SharedFolder.readDescriptor(descriptor))));
+        Candidate candidate = SharedFolder.readDescriptor(descriptor);
+        acting.perform(session -> {
+            Governance governance = session.governance();
+            require(
+                    governance.roster().seats().stream()
+                            .noneMatch(seat -> seat.equals(candidate.seat())
+                                    && governance.addressOf(seat).equals(seat.address())),
+                    descriptor + " has the keys and the address that are seated already, so it would replace nothing."
+                            + " 'commons coop init --new-node-key' makes new keys");
+            return new Operation.Propose(new Change.Replace(candidate));
+        });
     }
 
     @Command(name = "remove", description = "Propose to remove a node.")

@@ -91,6 +91,8 @@ class FoundingTest {
         assertThat(terminal.succeeds("coop0", "doctor " + node(0).configFile()))
                 .contains("only dials out", "can lose 0 more");
 
+        assertThat(terminal.fails("coop0", "roster replace @coop3/descriptor --as operator"))
+                .contains("would replace nothing");
         Files.delete(node(3).keyFile());
         terminal.succeeds(
                 "coop3",
@@ -160,6 +162,19 @@ class FoundingTest {
                 .contains("it has HALTED: a write has failed")
                 .doesNotContain("can lose 1 more");
         assertThat(running.getFirst().status().peers()).isZero();
+    }
+
+    /** The node may run on another machine, so its folder here does not show that the key is in use. */
+    @Test
+    void aNewNodeKeyIsMadeThoughTheOldOneHasSignedNothingHere() throws IOException {
+        Path descriptor = folder.resolve("coop1/descriptor");
+        Seat before = SharedFolder.readDescriptor(descriptor).seat();
+
+        terminal.succeeds("coop1", "coop init --id 1 --address none --new-node-key");
+
+        Seat after = SharedFolder.readDescriptor(descriptor).seat();
+        assertThat(after.nodeKey()).isNotEqualTo(before.nodeKey());
+        assertThat(after.blockKey()).isNotEqualTo(before.blockKey());
     }
 
     @Test

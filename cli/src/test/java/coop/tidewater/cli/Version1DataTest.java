@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.cli.Version1Folder.Moment;
+import coop.tidewater.cli.doctor.MachineChecks;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.RocksStore;
@@ -15,6 +16,7 @@ import coop.tidewater.node.Node;
 import coop.tidewater.node.Platform;
 import coop.tidewater.node.Recovery;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
@@ -490,6 +492,26 @@ class Version1DataTest {
             assertThat(data.emptySetAside(Instant.now().minusSeconds(3600))).isEmpty();
             assertThat(data.emptySetAside(Instant.now().plusSeconds(3600))).containsExactly(data.version1Events());
             assertThat(data.version1Events()).isEmptyDirectory();
+        }
+    }
+
+    /** The old release would refuse the folder, and this one has no peers until the network has moved. */
+    @Test
+    void pruningAndTheDoctorLeaveAFolderToVersion1UntilTheMove() throws IOException {
+        Version1Folder old = unpack(Moment.STOPPED);
+        var terminal = new Terminal(folder);
+        Path config = old.node(0).configFile();
+
+        assertThat(terminal.fails("coop", "prune " + config)).contains("is of version 1");
+        assertThat(terminal.fails("coop", "prune --force " + config)).contains("is of version 1");
+        assertThat(new MachineChecks(NodeConfig.read(config))
+                        .data(old.genesis())
+                        .text())
+                .contains("of version 1");
+
+        try (DataFolder data = old.data(0)) {
+            assertThat(data.version()).isEqualTo(Version.FIRST);
+            assertThat(V1Ledger.isIn(data.ledger())).isTrue();
         }
     }
 

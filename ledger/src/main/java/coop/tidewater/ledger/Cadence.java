@@ -24,6 +24,20 @@ public record Cadence(
         this(blocksPerSync, blocksPerCheckpoint, actionsPerCheckpoint, bytesPerCheckpoint, 0);
     }
 
+    /**
+     * Whether a checkpoint is due for the number of blocks. It goes by the height itself, and not by the distance from the last one, so
+     * ledgers that have fallen out of step meet again. Their snapshots are of use only if they are of the same blocks.
+     */
+    boolean isAtACheckpointsHeight(BlockHeader last, BlockHeader now) {
+        if (now.height() % blocksPerCheckpoint != 0) {
+            return false;
+        }
+        long periodMillis = (long) blocksPerCheckpoint * minBlockMillis;
+        return blocksBetween(last, now) == now.height() - last.height()
+                || now.timeMillis() / periodMillis != last.timeMillis() / periodMillis
+                || now.height() / blocksPerCheckpoint % MAX_STRETCH == 0;
+    }
+
     /** How many blocks it counts from one to the other. */
     long blocksBetween(BlockHeader earlier, BlockHeader later) {
         long blocks = later.height() - earlier.height();

@@ -4,6 +4,7 @@ import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -63,15 +64,19 @@ final class Checkpointer {
         state.certifyOldest(Anchor.of(receipts.block()), withBlock, sinceCheckpoint, save);
         bodyBytesSinceCheckpoint += link.body().length;
         // The next release may lack these rules, so it must find no block of theirs to replay.
-        if (isCheckpointDue() || link.applied().nextRoster().version() > version) {
+        if (isCheckpointDue(version) || link.applied().nextRoster().version() > version) {
             takeCheckpoint();
         }
     }
 
-    private boolean isCheckpointDue() {
+    private boolean isCheckpointDue(int version) {
         BlockHeader last = checkpoint.anchor().header();
         BlockHeader now = state.anchor().header();
-        return cadence.blocksBetween(last, now) >= cadence.blocksPerCheckpoint()
+        // Under version 2 it keeps step with the nodes of the release before.
+        boolean isDueByBlocks = version >= Version.THIRD
+                ? cadence.isAtACheckpointsHeight(last, now)
+                : cadence.blocksBetween(last, now) >= cadence.blocksPerCheckpoint();
+        return isDueByBlocks
                 || now.position() - last.position() >= cadence.actionsPerCheckpoint()
                 || sinceCheckpoint.sizeBytes() + state.pages().unsavedBytes() + bodyBytesSinceCheckpoint
                         >= cadence.bytesPerCheckpoint();

@@ -6,6 +6,7 @@ import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.replica.history.OfflinePruning;
 import java.io.IOException;
@@ -41,6 +42,11 @@ public record DiskPruning(NodeConfig config, Platform platform) {
         try (DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id())) {
             if (!Files.isDirectory(data.ledger())) {
                 return false;
+            }
+            if (data.awaitsTheMove(genesis)) {
+                throw new SetupException(
+                        config.dataFolder()
+                                + " is of version 1, which this release does not prune. Nothing is changed. Prune it after the move: see CHANGELOG.md");
             }
             data.carryOver(genesis);
             try (Ledger ledger = Recovery.openLedger(config, genesis, data, platform)) {

@@ -5,6 +5,7 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -66,7 +67,7 @@ public record MachineChecks(NodeConfig config) {
         return isCurrent ? Finding.fail(text) : Finding.warn(text);
     }
 
-    public Finding data(Hash network) throws IOException {
+    public Finding data(Genesis genesis) throws IOException {
         Path folder = config.dataFolder();
         if (!DataFolder.isClaimed(folder)) {
             return Finding.ok("there is none yet");
@@ -74,8 +75,12 @@ public record MachineChecks(NodeConfig config) {
         if (DataFolder.isInUse(folder)) {
             return Finding.ok("in use; stop the node to have it checked");
         }
-        DataFolder.open(folder, network, config.id()).close();
-        return Finding.ok("it is this node's, and this release speaks its version");
+        try (DataFolder data = DataFolder.open(folder, genesis.hash(), config.id())) {
+            return data.awaitsTheMove(genesis) && DataFolder.hasLedger(folder)
+                    ? Finding.warn(
+                            "it is this node's, and of version 1. This release runs it only once the network has moved: see CHANGELOG.md")
+                    : Finding.ok("it is this node's, and this release speaks its version");
+        }
     }
 
     /** A copy that is damaged is set aside at the start. One that is not there may be a mistake in its path, so a new ledger waits for it. */

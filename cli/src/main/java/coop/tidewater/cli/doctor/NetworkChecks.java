@@ -119,6 +119,9 @@ public record NetworkChecks(
         if (own.phase() == NodeStatus.Phase.HALTED) {
             return Finding.fail("it has HALTED: " + own.reason());
         }
+        if (own.phase() == NodeStatus.Phase.STALLED) {
+            return Finding.warn("it answers reads, and gets no action ordered: " + own.reason());
+        }
         return own.isServing() ? Finding.ok("it serves") : Finding.warn("it does not serve yet: " + own.reason());
     }
 

@@ -168,6 +168,11 @@ public final class DataFolder implements Closeable {
         }
     }
 
+    /** Whether its node has yet to learn that the network has left a retired version. Until then the folder is the old release's. */
+    public boolean awaitsTheMove(Genesis genesis) throws IOException {
+        return Version.isRetired(genesis.roster().version()) && Version.isRetired(version());
+    }
+
     /** To be called before anything is done under that version of the protocol. */
     public void raiseVersion(int version) throws IOException {
         if (version > version()) {
