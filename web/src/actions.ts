@@ -373,6 +373,7 @@ const CLAIM_VERDICTS = [
   "in debt",
   "account closed",
   "unseen name",
+  "cannot tell",
 ] as const;
 const POLL_AND_RECORD_VERDICTS = [
   "no such roll",
@@ -405,6 +406,7 @@ for (const [index, verdict] of POLL_AND_RECORD_VERDICTS.entries()) VERDICTS[83 +
 for (const [index, verdict] of PRIVACY_VERDICTS.entries()) VERDICTS[80 + index] = verdict;
 
 const DONE_BUT_FOR_ROWS = 0x80;
+const DONE_BUT_FOR_REFUSED_ROWS = 0x82;
 const Plain = record({ verdict: choice(VERDICTS), created: plusOne });
 const SkippedRows = where(
   list(varint, BATCH_ROWS),
@@ -412,25 +414,50 @@ const SkippedRows = where(
   "skipped rows do not ascend",
 );
 
+const whySkippedOf = (rows: number) =>
+  where<readonly Verdict[]>(
+    {
+      read: (reader) => Array.from({ length: rows }, () => choice(VERDICTS).read(reader)),
+      encode: (all) => concat(...all.map((why) => choice(VERDICTS).encode(why))),
+    },
+    (all) => !all.includes("done") && all.some((why) => why !== "already paid"),
+    "skipped rows have the wrong verdicts",
+  );
+
 const SALTED = 0x81;
 const ROW_SALT_BYTES = 8;
 
-/** `skippedRows` are the places of the rows that a batch left out: a request that was paid already, or more than is left of a claim. A row's `salt` keeps its hash from confirming a guess. */
+/**
+ * `skippedRows` are the places of the rows that a batch left out, and `whySkipped` their verdicts, unless all are "already paid".
+ * A row's `salt` keeps its hash from confirming a guess.
+ */
 export const Outcome: Codec<
-  Decoded<typeof Plain> & { readonly skippedRows?: readonly bigint[]; readonly salt?: Uint8Array }
+  Decoded<typeof Plain> & {
+    readonly skippedRows?: readonly bigint[];
+    readonly whySkipped?: readonly Verdict[];
+    readonly salt?: Uint8Array;
+  }
 > = {
   read(reader) {
     const first = reader.octet();
     const salted = first === SALTED ? { salt: reader.take(ROW_SALT_BYTES) } : {};
     const code = first === SALTED ? reader.octet() : first;
-    return code === DONE_BUT_FOR_ROWS
-      ? { verdict: "done", created: undefined, skippedRows: SkippedRows.read(reader), ...salted }
-      : { verdict: decode(choice(VERDICTS), Uint8Array.of(code)), created: plusOne.read(reader), ...salted };
+    if (code !== DONE_BUT_FOR_ROWS && code !== DONE_BUT_FOR_REFUSED_ROWS)
+      return { verdict: decode(choice(VERDICTS), Uint8Array.of(code)), created: plusOne.read(reader), ...salted };
+    const skippedRows = SkippedRows.read(reader);
+    const why = code === DONE_BUT_FOR_ROWS ? {} : { whySkipped: whySkippedOf(skippedRows.length).read(reader) };
+    return { verdict: "done", created: undefined, skippedRows, ...why, ...salted };
   },
-  encode: ({ skippedRows, salt, ...plain }) =>
+  encode: ({ skippedRows, whySkipped, salt, ...plain }) =>
     concat(
       ...(salt ? [Uint8Array.of(SALTED), fixed(ROW_SALT_BYTES).encode(salt)] : []),
-      skippedRows ? concat(Uint8Array.of(DONE_BUT_FOR_ROWS), SkippedRows.encode(skippedRows)) : Plain.encode(plain),
+      skippedRows
+        ? concat(
+            Uint8Array.of(whySkipped ? DONE_BUT_FOR_REFUSED_ROWS : DONE_BUT_FOR_ROWS),
+            SkippedRows.encode(skippedRows),
+          )
+        : Plain.encode(plain),
+      ...(whySkipped ? [whySkippedOf(whySkipped.length).encode(whySkipped)] : []),
     ),
 };
 export type Outcome = Decoded<typeof Outcome>;

@@ -15,6 +15,8 @@ import { concat, equal } from "./wire.ts";
 /** The other accounts, at one block time. */
 export interface Electorate {
   readonly time: bigint;
+  /** Of the protocol. */
+  readonly version: bigint;
   accessOf(account: bigint): Access | undefined;
 }
 

@@ -3,10 +3,10 @@ import { hash } from "./crypto.ts";
 import { foldName } from "./payment-name.ts";
 import { Name } from "./run-id.ts";
 import { KeyNumber } from "./tree.ts";
-import { choice, type Decoded, fixed, mapped, plusOne, record, text, varint, where, whole } from "./wire.ts";
+import { choice, type Decoded, fixed, mapped, plusOne, record, text, toHex, varint, where, whole } from "./wire.ts";
 
 const LAST_DAY = 2_932_896n;
-const MAX_INVOICE_NAME_BYTES = 64;
+const MAX_NAME_BYTES = 64;
 const MAX_PARTY = 2n ** 31n - 2n;
 const LEAST_CODE = 1n << 52n;
 
@@ -37,6 +37,15 @@ export type ClaimKey = Decoded<typeof ClaimKey>;
 
 export const markOf = (name: string) => hash(text.encode(foldName(name))).slice(0, 8);
 
+const START_BYTES = 44;
+
+/** What pays a claim: its name or, if that is a rent's and too long for a reference, its start and its mark. */
+export function referenceOf(name: string): string {
+  const encoder = new TextEncoder();
+  if (encoder.encode(name).length <= MAX_NAME_BYTES) return name;
+  return `${name.slice(0, encoder.encodeInto(name, new Uint8Array(START_BYTES)).read)}…#${toHex(markOf(name))}`;
+}
+
 export const claimKey = (party: bigint | undefined, name: string, slot = INVOICE): ClaimKey => ({
   party,
   mark: markOf(name),
@@ -61,8 +70,8 @@ export const ClaimChange = where(
     "that cannot be done to that claim",
   ),
   ({ deed, name }) =>
-    deed !== "bill" || (foldName(name) !== "" && new TextEncoder().encode(name).length <= MAX_INVOICE_NAME_BYTES),
-  `an invoice needs a name of at most ${MAX_INVOICE_NAME_BYTES} bytes, by which it is paid`,
+    deed !== "bill" || (foldName(name) !== "" && new TextEncoder().encode(name).length <= MAX_NAME_BYTES),
+  `an invoice needs a name of at most ${MAX_NAME_BYTES} bytes, by which it is paid`,
 );
 export type ClaimChange = Decoded<typeof ClaimChange>;
 

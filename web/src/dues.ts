@@ -1,6 +1,6 @@
 /** What an account is owed and what it owes, proved complete: its claims, and the months of rent that have none yet. */
 import { localMonthOf } from "./access.ts";
-import { type Claim, type ClaimKey, changeClaim, claimCode, INVOICE, REFUND, slotOf } from "./claims.ts";
+import { type Claim, type ClaimKey, changeClaim, claimCode, INVOICE, REFUND, referenceOf, slotOf } from "./claims.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { foldName } from "./payment-name.ts";
@@ -39,7 +39,13 @@ export const collectionOfDue = ({ creditor, debtor, left, month, mandate }: Due)
 
 /** What the debtor sends. A rent's oldest month is paid first. */
 export const paymentOfDue = ({ creditor, debtor, name, secret, left }: Due, amount = left) =>
-  ({ kind: "payRequest", recipient: creditor, amount, reference: name, made: claimCode(debtor, secret) }) as const;
+  ({
+    kind: "payRequest",
+    recipient: creditor,
+    amount,
+    reference: referenceOf(name),
+    made: claimCode(debtor, secret),
+  }) as const;
 
 /** What the creditor sends, to forgive so much more. */
 export const forgivenessOf = ({ creditor, debtor, name, slot, forgiven, left }: Due, more = left) =>

@@ -13,6 +13,7 @@ import {
 } from "./access.ts";
 import type { Operation, Verdict } from "./actions.ts";
 import { isFor } from "./ballot.ts";
+import { NEWEST_VERSION } from "./blocks.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { queries } from "./queries.ts";
@@ -69,7 +70,7 @@ export async function forecast(
   const others = [...new Set([signer, ...trustees])].filter((number) => number !== ward);
   const readings = others.length > 0 ? await client.readNewest(others.map(queries.card), trying) : [];
   const accounts = (number: bigint) => (number === ward ? first : readings[others.indexOf(number)])?.value;
-  return forecastFrom(accounts, first?.time ?? 0n, signer, key, change);
+  return forecastFrom(accounts, first?.time ?? 0n, signer, key, change, client.verifier.version);
 }
 
 /** The same, for accounts that are at hand. */
@@ -79,6 +80,7 @@ export function forecastFrom(
   signer: bigint,
   key: Uint8Array,
   change: AccessChange,
+  version = NEWEST_VERSION,
 ): Forecast {
   const party = (number: bigint): Party | undefined => {
     const account = accounts(number);
@@ -94,7 +96,7 @@ export function forecastFrom(
     ward.access,
     change.kind === "vote" ? change.motion : { kind: "keepOnly", key: change.newKey.key },
   );
-  const next = vote({ time, accessOf: (number) => party(number)?.access }, { ...own, key }, ward, motion);
+  const next = vote({ time, version, accessOf: (number) => party(number)?.access }, { ...own, key }, ward, motion);
   const waits = typeof next !== "string" && motion.kind !== "halt" && next.votes.some(isFor(motion));
   return describe(ward.access, next, waits ? motion : undefined);
 }

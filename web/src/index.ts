@@ -45,6 +45,7 @@ export { dayOf, periodOf, startOfMonth } from "./calendar.ts";
 export { type Claim, type ClaimChange, changeClaim, claimCode, claimCodeIn, claimKey, slotOf } from "./claims.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Opened } from "./closed/closed-space.ts";
+export { hasPaidMonth } from "./collected.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
 export { collectionOfDue, type Due, Dues, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";
@@ -97,6 +98,7 @@ export {
   RunRefused,
   skippedRows,
   unpaidRows,
+  whySkipped,
 } from "./pay-run.ts";
 export { foldName, isSameName } from "./payment-name.ts";
 export { isWon, type Poll, PollQuestion, type Roll, type Slate } from "./polls.ts";
@@ -156,5 +158,5 @@ export { type DecimalMark, Unit } from "./unit.ts";
 export { type Check, Unproved } from "./unproved.ts";
 export { type Learnt, Verifier } from "./verifier.ts";
 export type { Collection } from "./volley.ts";
-export { asMoved, hasPaidMonth } from "./voter.ts";
+export { asMoved } from "./voter.ts";
 export { concat, decode, equal, fromHex, Malformed, toHex } from "./wire.ts";

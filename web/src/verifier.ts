@@ -80,9 +80,14 @@ export class Verifier {
     return this.#genesis ? this.#changes.length + 1 : 0;
   }
 
+  /** Of the protocol, in the newest epoch that it knows. */
+  get version(): bigint | undefined {
+    return this.#genesis && this.roster(BigInt(this.#changes.length)).version;
+  }
+
   /** The network's version of the protocol, if it has certified one that this library does not know. */
   get unknownVersion(): bigint | undefined {
-    const version = this.#genesis && this.roster(BigInt(this.#changes.length)).version;
+    const { version } = this;
     return version && version > NEWEST_VERSION ? version : undefined;
   }
 

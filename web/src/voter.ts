@@ -12,7 +12,6 @@ import {
   keeps,
   locks,
   type Mandate,
-  type Monthly,
   type Motion,
   mandateCalled,
   nameOf,
@@ -21,15 +20,14 @@ import {
 } from "./access.ts";
 import type { Verdict } from "./actions.ts";
 import { cast, type Electorate, isFor, trusteeOf } from "./ballot.ts";
-import { markOf } from "./crypto.ts";
-import { foldName, isSameName } from "./payment-name.ts";
+import { knownOf, mayHavePaidInVersion2 } from "./collected.ts";
+import { isSameName } from "./payment-name.ts";
 import type { Account, AccountCard } from "./state.ts";
-import { equal, text, varint } from "./wire.ts";
+import { equal } from "./wire.ts";
 
 const MAX_KEYS = 8;
 const MAX_MANDATES = 16;
 const MAX_VOTES_OF_OFFICER = 4;
-const FOLDED = 1n << 24n;
 
 export interface Party {
   readonly number: bigint;
@@ -54,7 +52,9 @@ export function changeKeys({ account, access, key }: Voter, added: Uint8Array, i
 
 export function vote(electorate: Electorate, signer: Voter, ward: Party, motion: Motion): Access | Verdict {
   const place =
-    signer.number === ward.number ? placeAsOwner(signer, motion) : placeAsTrustee(signer, ward.access, motion);
+    signer.number === ward.number
+      ? placeAsOwner(signer, motion, electorate.version)
+      : placeAsTrustee(signer, ward.access, motion);
   const maySpend = !signer.account.frozen && empowers(signer.access, signer.key);
   if (place < 0 || isOffered(signer.access) || (isOfMandate(motion) && !maySpend)) return "no vote";
   const verdict = comesLate(ward.access, motion) ? "unfit change" : check(electorate, signer, ward, motion);
@@ -101,10 +101,12 @@ function haveSameTerms(one: Mandate, other: Mandate): boolean {
 
 const isOfMandate = ({ kind }: Motion) => kind === "grant" || kind === "cancel";
 
-function placeAsOwner({ account, access, key }: Voter, motion: Motion): number {
+function placeAsOwner({ account, access, key }: Voter, motion: Motion, version: bigint): number {
   const place = access.keys.findIndex((each) => equal(each, key));
   const isFirstObjection =
-    motion.kind === "halt" && !isAlone(access) && access.votes.every(({ voter }) => Number(voter) !== place);
+    motion.kind === "halt" &&
+    !isAlone(access) &&
+    !access.votes.some((cast) => Number(cast.voter) === place && (version < 3n || cast.motion.kind === "halt"));
   return access.board.areOfficers || (account.frozen && !isFirstObjection) ? -1 : place;
 }
 
@@ -140,7 +142,7 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
       return fitIf(access.votes.some(isFor(motion)) || motion.board.trustees.every(mayServe));
     }
     case "grant":
-      return checkGrant(signer, ward, motion.mandate, electorate.time);
+      return checkGrant(signer, ward, motion.mandate, electorate);
     case "cancel":
       return mandateCalled(access, motion.name) ? "done" : "no mandate";
     case "revoke":
@@ -162,36 +164,20 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
   }
 }
 
-function checkGrant({ key }: Voter, ward: Party, mandate: Mandate, time: bigint): Verdict {
+function checkGrant({ key }: Voter, ward: Party, mandate: Mandate, { time, version }: Electorate): Verdict {
   const { board, mandates } = ward.access;
   const replaced = mandateCalled(ward.access, nameOf(mandate));
   if (replaced && !(replaced.kind === "monthly" && replaced.held)) return "mandate exists";
   const hasRoom = replaced !== undefined || mandates.length < MAX_MANDATES;
   if (mandate.kind !== "monthly")
     return fitIf(hasRoom && (board.areOfficers || (mandate.kind === "departure" && equal(mandate.key, key))));
-  if (openMonths(time).some((month) => mandate.nextMonth <= month && mayHavePaid(ward, mandate, month)))
+  const due = openMonths(time).filter((month) => mandate.nextMonth <= month);
+  if (version < 3n && due.some((month) => mayHavePaidInVersion2(ward.account, ward.access, mandate, month)))
     return "not due";
+  const known = due.map((month) => knownOf(ward.account, ward.access, mandate, month));
+  if (known.includes("settled")) return "not due";
+  if (known.includes("unknown")) return "cannot tell";
   return fitIf(hasRoom && !mandate.held && (board.areOfficers || equal(mandate.key, key)));
-}
-
-const spelt = ({ name, recipient }: Monthly) => markOf(3, text.encode(name), varint.encode(recipient));
-const folded = (each: Monthly) => FOLDED | spelt({ ...each, name: foldName(each.name) });
-
-/** A mandate that is not due may also have yet to begin. */
-export const hasPaidMonth = ({ collected }: Account, payment: Monthly, month: bigint) =>
-  payment.nextMonth > month &&
-  collected?.month === month &&
-  collected.marks.some((mark) => mark === folded(payment) || mark === spelt(payment));
-
-function mayHavePaid({ account: { collected }, access }: Party, payment: Monthly, month: bigint): boolean {
-  if (collected?.month !== month) return month < (collected?.month ?? 0n);
-  const ofOthers = access.mandates.flatMap((each) =>
-    each.kind === "monthly" && folded(each) !== folded(payment) ? spelt(each) : [],
-  );
-  return (
-    collected.marks.length === MAX_MANDATES ||
-    collected.marks.some((mark) => mark === folded(payment) || (mark < FOLDED && !ofOthers.includes(mark)))
-  );
 }
 
 const fitIf = (fits: boolean): Verdict => (fits ? "done" : "unfit change");

@@ -1,10 +1,10 @@
 /** Random accounts and changes of access, for holding this library's forecasts against the ledger's own rule. */
 import { type Board, type Extension, type Mandate, Motion, NO_BOARD, nameOf } from "../src/access.ts";
 import { Operation } from "../src/actions.ts";
-import { Key } from "../src/crypto.ts";
+import { Key, markOf } from "../src/crypto.ts";
 import { type AccessChange, forecastFrom } from "../src/forecast.ts";
 import { Account } from "../src/state.ts";
-import { decode, list, record, toHex, varint } from "../src/wire.ts";
+import { decode, list, record, text, toHex, varint } from "../src/wire.ts";
 
 /** 23:00 on 31 January 1970, when two months are open. */
 const TIME = 2_674_800_000n;
@@ -130,7 +130,9 @@ function anyCase(): Uint8Array {
     grant(),
     pick<Motion>({ kind: "halt" }, { kind: "withdraw" }, { kind: "cancel", name: "RENT" }),
   );
-  const collected = pick<object>({}, { collected: { month: pick(0n, 1n), marks: [pick(5n, 1n << 24n)] } });
+  const rent = (2n << 26n) | markOf(3, text.encode("rent"));
+  const marks = [5n, 1n << 24n, rent, rent | (1n << 25n)];
+  const collected = pick<object>({}, { collected: { month: pick(0n, 1n), marks: [pick(...marks)] } });
   const ward = {
     ...PLAIN,
     ...collected,

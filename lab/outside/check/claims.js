@@ -1,8 +1,8 @@
-// Invoices, months of rent and refunds, as docs/MEMBERS.md and docs/PROTOCOL.md, "Claims", give them.
+// Invoices, months of rent and refunds, as docs/MEMBERS.md and docs/PROTOCOL.md, "Claims", give them. No record lasts 400 days, or has a rent with a long name.
 import { fromHex, sha256, text } from '../protocol/encoding.js';
 import { folded, openMonths } from './names.js';
 
-export const CLAIM_VERDICTS = { 100: 'no such claim', 101: 'claim exists', 102: 'beyond claim', 103: 'too many claims', 106: 'unseen name' };
+export const CLAIM_VERDICTS = { 100: 'no such claim', 101: 'claim exists', 102: 'beyond claim', 103: 'too many claims', 106: 'unseen name', 107: 'cannot tell' };
 const [INVOICE, REFUND, FIRST_MONTH] = [0, 1, 2];
 const [OFFERED, ACCEPTED, DECLINED] = [0, 1, 2];
 const DAY_MILLIS = 86_400_000;
@@ -47,10 +47,18 @@ export class Claims {
   }
 
   /** What stands against a payment under that name, and what it does to the claims. */
-  payment(named, amount, time, isRentPaid) {
+  payment(named, amount, time, isSettled) {
     const [owed, hasMandate] = [this.#payable(named, time), this.#mandateOf(named) !== undefined];
-    const isPaid = owed.length === 0 && (hasMandate ? isRentPaid : [...this.#slots(named).values()].some(({ consent }) => consent !== DECLINED));
-    return this.#paying(owed, amount, isPaid);
+    const [months, isIdle] = [openMonths(time), owed.length === 0];
+    const isPaid = isIdle && (isSettled(months.at(-1)) || (!hasMandate && [...this.#slots(named).values()].some(({ consent }) => consent !== DECLINED)));
+    const isInDoubt = isIdle && !isPaid && months.some(isSettled);
+    const { isUnclaimed, objections, effect } = this.#paying(owed, amount, isPaid);
+    return { isUnclaimed: isUnclaimed && !hasMandate && !isInDoubt, objections: { ...objections, 'cannot tell': isInDoubt, 'not due': isUnclaimed && hasMandate && !isInDoubt }, effect };
+  }
+
+  /** Whether the claim that is paid first has not yet had so much. */
+  awaits(named, amount, time) {
+    return this.#payable(named, time)[0]?.paid < amount;
   }
 
   /** Whether the two have a claim that a sealed transfer with those marks does not rule out. */

@@ -54,7 +54,7 @@ function placedIn(block) {
     const position = next;
     // A post was sent with its salt and text, where the block has their hash.
     const sentBytes = encoded.length + (action.operation.bodyHash ? 16 + action.operation.textBytes - 32 : 0);
-    const payments = paymentsOf(action, verdict).map((payment, row) => ({ id: sha256(payment), position: position + 1 + row, verdict: skipped.includes(row) ? 33 : verdict, created: 0 }));
+    const payments = paymentsOf(action, verdict).map((payment, row) => ({ id: sha256(payment), position: position + 1 + row, verdict: new Map(skipped).get(row) ?? verdict, created: 0 }));
     next += 1 + payments.length;
     return { id: sha256(encoded), position, index, verdict, created, skipped, block, encoded, sentBytes, action, payments };
   });

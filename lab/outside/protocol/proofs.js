@@ -135,7 +135,7 @@ export function hashOfBody(encoded) {
   return sha256(copy);
 }
 
-const [DONE, ALREADY_PAID] = [Buffer.of(0, 0), Buffer.of(33, 0)];
+const DONE = Buffer.of(0, 0);
 
 export const BATCH_ROWS = 256;
 
@@ -159,7 +159,7 @@ export function openBody(encoded, header) {
   const { evidence, actions, ruling } = Reader.whole(encoded, shapes.body);
   const leaves = actions.flatMap(({ action, outcome }) => [
     leaf(join(fromHex(sha256(action)), outcome.encoded)),
-    ...paymentsOf(Reader.whole(action, shapes.action), outcome.verdict).map((payment, row) => leaf(join(fromHex(sha256(payment)), ...(outcome.encoded[0] === 0x81 ? saltOfRow(action, row) : []), outcome.skipped?.includes(row) ? ALREADY_PAID : DONE))),
+    ...paymentsOf(Reader.whole(action, shapes.action), outcome.verdict).map((payment, row) => leaf(join(fromHex(sha256(payment)), ...(outcome.encoded[0] === 0x81 ? saltOfRow(action, row) : []), Buffer.of(new Map(outcome.skipped).get(row) ?? 0, 0)))),
   ]);
   if (ruling) leaves.push(leaf(join(fromHex(sha256(ruling.encoded)), DONE)));
   demand((ruling?.convicted.length ?? 0) === evidence.length, 'the ruling does not follow from the evidence');

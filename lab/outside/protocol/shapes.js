@@ -174,7 +174,8 @@ export const outcome = (r) => r.withBytes(() => {
   const first = r.octet();
   const isSalted = first === 0x81 && r.hex(8) !== undefined;
   const verdict = isSalted ? r.octet() : first;
-  return verdict === 0x80 ? { verdict: 0, created: 0, skipped: r.list(() => r.varint()) } : { verdict, created: r.varint() };
+  if (verdict !== 0x80 && verdict !== 0x82) return { verdict, created: r.varint() };
+  return { verdict: 0, created: 0, skipped: r.list(() => r.varint()).map((place) => [place, verdict === 0x80 ? 33 : r.octet()]) };
 });
 
 /** Version 1's events name their epoch by number alone. */

@@ -15,7 +15,7 @@ import {
 } from "../../src/index.ts";
 import { Card, download, Field, FileDrop, Form } from "../parts.tsx";
 import { networkUnit } from "../unit.ts";
-import { credits, entryWords, figure, receiptFault, refusal, WHY_LEFT_OUT, when } from "../words.ts";
+import { credits, entryWords, figure, receiptFault, refusal, when, whyLeftOut } from "../words.ts";
 
 import { Tally } from "./tally.tsx";
 
@@ -141,7 +141,7 @@ function Finding({ verifier, entry }: { verifier: Verifier; entry: AnyEntry }) {
         {!isDone && (
           <>
             <dt>Why not</dt>
-            <dd>{"payment" in entry ? WHY_LEFT_OUT : refusal(outcome.verdict)}</dd>
+            <dd>{"payment" in entry ? whyLeftOut(outcome.verdict) : refusal(outcome.verdict)}</dd>
           </>
         )}
         <dt>When</dt>

@@ -13,9 +13,9 @@ import {
   queries,
   type Row,
   RunRefused,
-  skippedRows,
   spendable,
   unpaidRows,
+  whySkipped,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
@@ -30,7 +30,7 @@ import {
   figure,
   progressWords,
   setbackWords,
-  WHY_LEFT_OUT,
+  whyLeftOut,
 } from "../words.ts";
 import { reviewChange } from "./change.tsx";
 import { Who } from "./payee.tsx";
@@ -157,8 +157,8 @@ export function SendRun({ session }: { session: Session }) {
     const isNew = await payRun(member, run, { onSetback: connection.once.onSetback, besideRent: true }).catch(stopped);
     await connection.keepPosition();
     if (!isNew) throw paidBefore(run);
-    const skipped = (await skippedRows(member, run, connection.once).catch(stopped)).map(
-      (row) => ` Row ${figure(row + 1)} was left out. ${WHY_LEFT_OUT} Any rest is still owed.`,
+    const skipped = [...(await whySkipped(member, run, connection.once).catch(stopped))].map(
+      ([row, verdict]) => ` Row ${figure(row + 1)} was left out. ${whyLeftOut(verdict)} Any rest is still owed.`,
     );
     report.value = `The ledger proves that “${run.id.name}” is paid: ${counted(run.rows.length - skipped.length, "row")}.${skipped.join("")}`;
     await session.refresh().catch(() => {});

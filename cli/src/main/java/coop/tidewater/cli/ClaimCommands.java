@@ -19,6 +19,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -136,7 +137,9 @@ final class ClaimCommands {
             Dues dues = party.dues(session, debtor);
             Function<List<Due>, Optional<Due>> search = all ->
                     all.stream().filter(due -> due.key().equals(bill.key())).findAny();
-            return search.apply(dues.owedTo()).or(() -> search.apply(dues.settled()));
+            return search.apply(dues.owedTo())
+                    .or(() -> search.apply(dues.settled()))
+                    .filter(due -> !due.claim().hasLapsedAt(session.lastReadMillis()));
         }
     }
 
@@ -197,7 +200,7 @@ final class ClaimCommands {
             var payment = new Operation.PayRequest(
                     party.acting.wallet().account(creditor),
                     sum,
-                    PaymentRun.normalised(name),
+                    ClaimReference.of(PaymentRun.normalised(name)),
                     new ClaimCode(party.own(), 0).asMade());
             long before = left == null ? 0 : session.unit().parse(left);
             return party.treasury == null

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
 import java.time.LocalDate;
 import java.util.Optional;
 
@@ -25,7 +26,7 @@ public record Due(long creditor, long debtor, ClaimKey key, Claim claim, Optiona
 
     /** What the debtor sends to pay so much of it. A rent's oldest month is paid first. */
     public Operation.PayRequest payment(long amount) {
-        return new Operation.PayRequest(creditor, amount, claim.name(), code().asMade());
+        return new Operation.PayRequest(creditor, amount, ClaimReference.of(claim.name()), code().asMade());
     }
 
     /** What the creditor sends to forgive all that is left. */

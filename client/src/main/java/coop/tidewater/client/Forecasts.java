@@ -27,7 +27,8 @@ public final class Forecasts {
         var electorate = new Electorate(
                 other -> known.computeIfAbsent(
                         other, _ -> asAccount(Cards.of(client, other).join()).value()),
-                ward.block().timeMillis());
+                ward.block().timeMillis(),
+                client.verifier().lineage().orElseThrow().newest().roster().version());
         return Forecast.of(electorate, signer, key, change);
     }
 

@@ -14,15 +14,19 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunRecord;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,20 +84,24 @@ public final class RunPayer {
         isBesideRent = true;
     }
 
-    /** The rows that the ledger has left out so far, because their request was paid already, or their claim has less left. */
+    /** The rows that the ledger has {@linkplain #skipped left out} so far. */
     public List<Integer> skippedRows() {
+        return List.copyOf(skipped().keySet());
+    }
+
+    /** By row, why the ledger has left it out: it was paid already, or its claim has less left, or its rent has not begun. */
+    public SortedMap<Integer, Verdict> skipped() {
         return record().skipping().stream()
                 .flatMap(batch ->
                         IntStream.range(0, run.id().rowsIn(batch)).map(place -> batch * RunId.BATCH_ROWS + place))
                 .boxed()
-                .gather(Gatherers.mapConcurrent(
-                        RECEIPTS_ASKED_AT_ONCE, row -> Optional.of(row).filter(this::wasSkipped)))
-                .flatMap(Optional::stream)
-                .toList();
+                .gather(Gatherers.mapConcurrent(RECEIPTS_ASKED_AT_ONCE, row -> Map.entry(row, verdictOn(row))))
+                .filter(row -> row.getValue() != Verdict.DONE)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one, TreeMap::new));
     }
 
-    private boolean wasSkipped(int row) {
-        return !client.receipt(run.payment(payer, row)).join().outcome().succeeded();
+    private Verdict verdictOn(int row) {
+        return client.receipt(run.payment(payer, row)).join().outcome().verdict();
     }
 
     /** After {@link #check}, it is in the form in which the ledger has it. Its payments' ids depend on that. */

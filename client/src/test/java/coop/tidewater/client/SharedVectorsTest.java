@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Forecast;
@@ -121,7 +122,7 @@ class SharedVectorsTest {
             long timeMillis = in.varint();
             List<Account> accounts = in.list(4, Account::decode);
             Forecast found = Forecast.of(
-                    new Electorate(number -> Optional.of(accounts.get((int) number)), timeMillis),
+                    new Electorate(number -> Optional.of(accounts.get((int) number)), timeMillis, Version.newest()),
                     in.varint(),
                     PublicKey.decode(in),
                     (Operation.OfAccess) Operation.decode(in));

@@ -115,7 +115,7 @@ class ClaimsTest {
                 .map(amount -> new Operation.Transfer(CREDITOR, amount, "Rent"))
                 .toList();
         assertThat(town.perform(ledger, DEBTOR, new PaymentRun("Bills", rows).batch(0)))
-                .isEqualTo(Outcome.skipping(List.of(1)));
+                .isEqualTo(Outcome.skipping(Map.of(1, BEYOND_CLAIM)));
         assertThat(rentsLeft()).isEqualTo(Map.of(MARCH, 25L));
     }
 
@@ -135,7 +135,7 @@ class ClaimsTest {
                         forgive("Rent", ClaimKey.slotOf(FEBRUARY), 150)))
                 .containsOnly(DONE);
         assertThat(List.of(asDebtor(50, "Rent"), asDebtor(50, "Rent"), grant(30, FEBRUARY)))
-                .containsExactly(DONE, NO_SUCH_CLAIM, NOT_DUE);
+                .containsExactly(DONE, ALREADY_PAID, NOT_DUE);
         assertThat(account(DEBTOR).usage().of(Quota.MEMORY)).isZero();
     }
 

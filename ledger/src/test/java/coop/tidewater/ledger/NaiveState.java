@@ -285,8 +285,8 @@ final class NaiveState implements Records {
 
     /** No test takes it through an upgrade. */
     @Override
-    public boolean isSince(int version) {
-        return governance.roster().version() >= version;
+    public int version() {
+        return governance.roster().version();
     }
 
     @Override

@@ -112,7 +112,8 @@ final class RandomHistory {
                         naive.governance(),
                         page -> naive.pageList.get((int) page),
                         LedgerRules.memoryFor(action, signer),
-                        town.nowMillis())
+                        town.nowMillis(),
+                        naive.version())
                 .obstacle()
                 .ifPresent(over -> passedOver.add(over.quota()));
     }

@@ -74,8 +74,8 @@ final class RunResults {
     }
 
     /** For a row of a batch that is {@linkplain #paid paid}. */
-    void skipped(int row) {
-        Outcome outcome = Outcome.of(Verdict.ALREADY_PAID);
+    void skipped(int row, Verdict verdict) {
+        Outcome outcome = Outcome.of(verdict);
         results[row] = results[row] instanceof Receipted known
                 ? new Receipted(known.position(), outcome)
                 : new PaidLongAgo(outcome);

@@ -50,9 +50,6 @@ import java.util.stream.Collectors;
 
 /** Says in plain words what actions do, and what has gone wrong. */
 public final class Words {
-    /** The ledger gives such a row one verdict for both. */
-    public static final String WHY_LEFT_OUT = "it was paid already, or is more than is left of that invoice or rent";
-
     private Words() {}
 
     public static String of(Transaction transaction, Receipt receipt, Unit unit) {
@@ -82,7 +79,16 @@ public final class Words {
     }
 
     public static String ofRow(Outcome outcome) {
-        return outcome.verdict() == Verdict.ALREADY_PAID ? "NOT done, because " + WHY_LEFT_OUT : of(outcome);
+        return outcome.verdict() == Verdict.ALREADY_PAID
+                ? "NOT done, because " + whyLeftOut(outcome.verdict())
+                : of(outcome);
+    }
+
+    /** Version 2 gives one verdict for both causes. */
+    public static String whyLeftOut(Verdict verdict) {
+        return verdict == Verdict.ALREADY_PAID
+                ? "it was paid already, or is more than is left of that invoice or rent"
+                : verdict.reason();
     }
 
     public static String of(Transaction transaction, Unit unit) {

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.SealedTransfer;
@@ -20,8 +21,6 @@ final class ClaimBook {
     /** No more of one debtor's are searched for a rent. */
     private static final int FEW_CLAIMS = 16;
 
-    private static final int SETTLED_KEPT_DAYS = 400;
-
     /** An invoice, a refund and a century of rent. */
     private static final int MAX_OF_ONE_NAME = 1_202;
 
@@ -29,12 +28,14 @@ final class ClaimBook {
     private final Trees trees;
     private final Meter meter;
     private final long timeMillis;
+    private final boolean isVersion2;
 
     ClaimBook(Records records, Trees trees, Meter meter, long timeMillis) {
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
         this.timeMillis = timeMillis;
+        this.isVersion2 = !records.isSince(Version.THIRD);
     }
 
     boolean mayHaveAny(long creditor) {
@@ -43,6 +44,43 @@ final class ClaimBook {
 
     /** Open or settled. */
     Optional<Claim> find(long creditor, ClaimKey key) {
+        return stored(creditor, key).filter(claim -> isVersion2 || !isForgotten(creditor, key, claim));
+    }
+
+    /** A refund is remembered as long as its invoice, since only it says how much of that is refunded. */
+    private boolean isForgotten(long creditor, ClaimKey key, Claim claim) {
+        return claim.hasLapsedAt(timeMillis)
+                && (isVersion2
+                        || key.slot() != ClaimKey.REFUND
+                        || find(key.party(), key.withParty(creditor).withSlot(ClaimKey.INVOICE))
+                                .isEmpty());
+    }
+
+    /** An invoice holds its name until it is forgotten, and so does its refund. */
+    boolean isNameTaken(long creditor, ClaimKey invoice) {
+        return find(creditor, invoice).isPresent()
+                || (hasRefundSlot(invoice)
+                        && find(invoice.party(), refundOf(creditor, invoice)).isPresent());
+    }
+
+    /** For a name that is not {@linkplain #isNameTaken taken}. It must not inherit the refund of a forgotten invoice. */
+    void putNew(long creditor, ClaimKey key, Claim invoice) {
+        if (hasRefundSlot(key)) {
+            ClaimKey refund = refundOf(creditor, key);
+            stored(key.party(), refund).ifPresent(old -> list(key.party(), refund, old, false));
+        }
+        put(creditor, key, invoice);
+    }
+
+    private boolean hasRefundSlot(ClaimKey invoice) {
+        return !isVersion2 && invoice.party() != ClaimKey.ANYBODY;
+    }
+
+    private static ClaimKey refundOf(long seller, ClaimKey invoice) {
+        return invoice.withParty(seller).withSlot(ClaimKey.REFUND);
+    }
+
+    private Optional<Claim> stored(long creditor, ClaimKey key) {
         if (!mayHaveAny(creditor)) {
             return Optional.empty();
         }
@@ -70,8 +108,22 @@ final class ClaimBook {
                         .anyMatch(some -> some.next().isPresent()
                                 || some.entries().stream()
                                         .filter(claim -> claim.getValue().consent() != Claim.Consent.DECLINED)
+                                        .filter(claim ->
+                                                isVersion2 || !isForgotten(creditor, claim.getKey(), claim.getValue()))
                                         .anyMatch(claim ->
                                                 !marks.contains(claim.getKey().mark())));
+    }
+
+    /** Whether a month of that rent is written down as owed. It reads only the debtor's tree. */
+    boolean owesRent(long debtor, long creditor, String name) {
+        if (!mayHaveAny(creditor)) {
+            return false;
+        }
+        ClaimKey first = ClaimKey.of(creditor, name, ClaimKey.slotOf(0));
+        return !trees.of(Sorts.DEBTS, debtor)
+                .from(first, 1, first::hasNameOf)
+                .entries()
+                .isEmpty();
     }
 
     int countOffers(long creditor, long debtor, int most) {
@@ -95,7 +147,7 @@ final class ClaimBook {
 
     /** The caller has seen to the room. */
     void put(long creditor, ClaimKey key, Claim claim) {
-        Optional<Claim> before = find(creditor, key);
+        Optional<Claim> before = stored(creditor, key);
         // A mandate's next month is what stops a rent's repeat.
         boolean isKept = claim.isOpen() || !key.isOfRent();
         before.ifPresent(old -> list(creditor, key, old, false));
@@ -137,13 +189,35 @@ final class ClaimBook {
                 || some.stream().anyMatch(claim -> claim.getKey().isOfRent());
     }
 
-    /** Writes down the months that a rent owes through that one, where they have no claim yet. */
+    /** Writes down the months that a rent owes through that one, where they have no claim yet, as far as there is room. */
     void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
         Months.owed(rent.nextMonth(), lastMonth)
                 .forEach(month -> keepOwed(
-                        rent.recipient(),
-                        ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month)),
-                        Claim.ofRent(rent.name(), rent.amount(), month)));
+                        rent.recipient(), keyOf(debtor, rent, month), Claim.ofRent(rent.name(), rent.amount(), month)));
+    }
+
+    long bytesToAccrue(long debtor, Mandate.Monthly rent, long lastMonth) {
+        return unwritten(debtor, rent, lastMonth).length * Prices.of(Claim.ofRent(rent.name(), rent.amount(), 0));
+    }
+
+    /** The same as one claim, under the oldest month. That takes less room than the mandate which has ended. */
+    void accrueTogether(long debtor, Mandate.Monthly rent, long lastMonth) {
+        long[] months = unwritten(debtor, rent, lastMonth);
+        if (months.length > 0) {
+            long amount = rent.amount() * Math.min(months.length, Long.MAX_VALUE / rent.amount());
+            put(rent.recipient(), keyOf(debtor, rent, months[0]), Claim.ofRent(rent.name(), amount, months[0]));
+        }
+    }
+
+    private long[] unwritten(long debtor, Mandate.Monthly rent, long lastMonth) {
+        return Months.owed(rent.nextMonth(), lastMonth)
+                .filter(month -> trees.hasAccount(rent.recipient())
+                        && find(rent.recipient(), keyOf(debtor, rent, month)).isEmpty())
+                .toArray();
+    }
+
+    private static ClaimKey keyOf(long debtor, Mandate.Monthly rent, long month) {
+        return ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month));
     }
 
     /** Whoever brought a claim about answers for its room: the creditor for an invoice, and the debtor for a rent or a refund. */
@@ -159,7 +233,7 @@ final class ClaimBook {
 
     private void forgetOldOnesAfter(long creditor, ClaimKey key) {
         trees.of(Sorts.SETTLED, creditor).from(key, SETTLED_SAMPLE + 1).entries().stream()
-                .filter(old -> old.getValue().day() + SETTLED_KEPT_DAYS < Claim.dayAt(timeMillis))
+                .filter(old -> isForgotten(creditor, old.getKey(), old.getValue()))
                 .forEach(old -> list(creditor, old.getKey(), old.getValue(), false));
     }
 }

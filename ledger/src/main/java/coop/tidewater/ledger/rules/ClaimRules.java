@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Verdict;
@@ -79,11 +80,11 @@ final class ClaimRules {
         if (bill.party() == creditor) {
             return Plan.refused(Verdict.UNFIT_CHANGE);
         }
-        if (bill.party() != ClaimKey.ANYBODY
-                && accounts.get(bill.party()).orElseThrow().isClosed()) {
+        if ((bill.party() != ClaimKey.ANYBODY && isClosed(bill.party()))
+                || (debts.records().isSince(Version.THIRD) && isClosed(creditor))) {
             return Plan.refused(Verdict.ACCOUNT_CLOSED);
         }
-        if (claims.find(creditor, bill.key()).isPresent()) {
+        if (claims.isNameTaken(creditor, bill.key())) {
             return Plan.refused(Verdict.CLAIM_EXISTS);
         }
         if (bill.party() != ClaimKey.ANYBODY && claims.countOffers(creditor, bill.party(), MAX_OFFERS) == MAX_OFFERS) {
@@ -92,8 +93,12 @@ final class ClaimRules {
         long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
         var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
         return claims.hasRoom(creditor, Prices.of(invoice))
-                ? putting(creditor, bill.key(), invoice)
+                ? new Plan(Verdict.DONE, () -> claims.putNew(creditor, bill.key(), invoice))
                 : Plan.refused(Verdict.OVER_BUDGET);
+    }
+
+    private boolean isClosed(long account) {
+        return accounts.get(account).orElseThrow().isClosed();
     }
 
     /** What is accepted stays owed. */

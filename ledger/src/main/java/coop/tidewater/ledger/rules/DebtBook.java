@@ -1,26 +1,33 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.state.Account;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
- * What one account owes, as it will stand after the payments that are noted here. Nothing changes until it is {@linkplain #save saved}.
+ * What one account owes, as it will stand after the payments that are noted here. Every way of paying asks it first. No debt changes until it
+ * is {@linkplain #save saved}.
  *
  * <p>A rent owes each month from its mandate's next one on, with no record. A month gets a claim only when it bounces, is paid or forgiven in
  * part, or is passed over. So no sweep is needed, and a rent that is paid in time costs no room.
@@ -33,6 +40,7 @@ final class DebtBook {
     private final AccessRules accessRules;
     private final long debtor;
     private final long timeMillis;
+    private final boolean isVersion2;
 
     /** Each of a batch's rows may be held against sixteen names. */
     private final Map<String, String> folded = new HashMap<>();
@@ -45,6 +53,7 @@ final class DebtBook {
     private Access access;
     private Collected collected;
     private boolean hasSettledAMonth;
+    private boolean hasSettledTooMany;
 
     /** Opens the books of one block. */
     record Opener(Records records, ClaimBook claims, AccessRules accessRules, long timeMillis) {
@@ -62,6 +71,7 @@ final class DebtBook {
         this.claims = opener.claims;
         this.accessRules = opener.accessRules;
         this.timeMillis = opener.timeMillis;
+        this.isVersion2 = !opener.records.isSince(Version.THIRD);
         this.debtor = debtor;
         this.access = access;
         this.collected = accounts.get(debtor).orElseThrow().collected();
@@ -70,22 +80,16 @@ final class DebtBook {
     /**
      * A payment goes to what is owed to its recipient under its reference, the oldest first.
      *
-     * @return <em>no such claim</em> if it has nothing to do with any
+     * @return <em>no such claim</em> if it has nothing to do with any, or else why it cannot be paid
      */
     Verdict pay(long creditor, String reference, long amount) {
         if (reference.isEmpty()) {
             return Verdict.NO_SUCH_CLAIM;
         }
-        Optional<Mandate.Monthly> rent = rentCalled(reference, creditor);
-        if (rent.isEmpty() && !claims.mayHaveAny(creditor)) {
-            return Verdict.NO_SUCH_CLAIM;
-        }
-        ClaimKey named = ClaimKey.of(debtor, reference, 0);
-        SortedMap<ClaimKey, Claim> owed = payableUnder(creditor, named, rent);
+        String name = nameFor(creditor, reference);
+        SortedMap<ClaimKey, Claim> owed = payableUnder(creditor, name);
         if (owed.isEmpty()) {
-            return rent.map(this::isPaidForNow).orElseGet(() -> wasPaid(creditor, named))
-                    ? Verdict.ALREADY_PAID
-                    : Verdict.NO_SUCH_CLAIM;
+            return whyNothingIsOwed(creditor, name);
         }
         var paid = new TreeMap<ClaimKey, Claim>();
         long rest = amount;
@@ -101,11 +105,29 @@ final class DebtBook {
         return Verdict.BEYOND_CLAIM;
     }
 
+    /** The same for a run's row. One without a reference bears its run's name, but can pay only a rent, so that wages read no recipient's tree. */
+    Verdict payRow(Operation.Transfer row, String run) {
+        long creditor = row.recipient();
+        if (!row.reference().isEmpty()) {
+            return pay(creditor, row.reference(), row.amount());
+        }
+        settleWith(creditor);
+        return rentCalled(run, creditor).isPresent() || (!isVersion2 && claims.owesRent(debtor, creditor, run))
+                ? pay(creditor, run, row.amount())
+                : ofSettledMonths(creditor, run);
+    }
+
+    /** Whether the oldest claim that such a payment would go to has not yet had so much, so that no equal payment has gone to it. */
+    boolean awaits(Operation.Transfer payment) {
+        return payableUnder(payment.recipient(), nameFor(payment.recipient(), payment.reference())).values().stream()
+                .limit(1)
+                .anyMatch(claim -> claim.paid() < payment.amount());
+    }
+
     /** Whether a payment of that much would settle all that it can go to. */
     boolean hasLeft(long creditor, String reference, long amount) {
         long rest = amount;
-        for (Claim claim : payableUnder(creditor, ClaimKey.of(debtor, reference, 0), rentCalled(reference, creditor))
-                .values()) {
+        for (Claim claim : payableUnder(creditor, nameFor(creditor, reference)).values()) {
             rest -= claim.left();
             if (rest < 0) {
                 return false;
@@ -122,6 +144,7 @@ final class DebtBook {
 
     /** An open one, written down or not. */
     Optional<Claim> find(long creditor, String name, ClaimKey key) {
+        settleWith(creditor);
         return Optional.ofNullable(
                 openUnder(creditor, key.withSlot(0), rentCalled(name, creditor)).get(key));
     }
@@ -137,7 +160,10 @@ final class DebtBook {
         ofName.remove(key);
         if (key.isOfRent()) {
             hasSettledAMonth = true;
-            collected = collected.with(claim.name(), creditor, key.month());
+            hasSettledTooMany |= !collected.hasRoomIn(key.month()) && Months.isOpen(key.month(), timeMillis);
+            collected = isVersion2
+                    ? collected.withInVersion2(claim.name(), creditor, key.month())
+                    : collected.with(claim.name(), creditor, key.month());
             rentCalled(claim.name(), creditor)
                     .filter(rent -> rent.isDueIn(key.month()))
                     .ifPresent(rent -> {
@@ -152,14 +178,12 @@ final class DebtBook {
         }
     }
 
-    boolean hasRent(String name, long creditor) {
-        return rentCalled(name, creditor).isPresent();
-    }
-
     /** Whether any name without one of those marks could mean something to {@link #pay}. */
     boolean mayHaveNameBesides(long creditor, List<Long> marks) {
         return access.monthlies()
                         .anyMatch(rent -> rent.recipient() == creditor && !marks.contains(ClaimKey.markOf(rent.name())))
+                || (!collected.marks().isEmpty()
+                        && Months.openAt(timeMillis).anyMatch(month -> collected.hasBesides(creditor, month, marks)))
                 || claims.mayHaveBesides(creditor, debtor, marks);
     }
 
@@ -167,8 +191,11 @@ final class DebtBook {
         return access;
     }
 
-    /** Paying whole months, the oldest first, needs none. */
+    /** Paying whole months, the oldest first, needs none. A month that could not be remembered as settled stays owed until it is over. */
     boolean hasRoom() {
+        if (hasSettledTooMany) {
+            return false;
+        }
         return noted.isEmpty()
                 || claims.hasRoom(
                         debtor,
@@ -192,8 +219,38 @@ final class DebtBook {
         }
     }
 
+    /** Before any of their claims is read. This book's access has the motion already. */
+    private void settleWith(long creditor) {
+        if (!isVersion2) {
+            accessRules.settleRents(debtor, creditor);
+        }
+    }
+
+    /** The name that a {@link ClaimReference} stands for. */
+    private String nameFor(long creditor, String reference) {
+        settleWith(creditor);
+        OptionalLong mark = isVersion2 ? OptionalLong.empty() : ClaimReference.markIn(reference);
+        if (mark.isEmpty()) {
+            return reference;
+        }
+        return Stream.concat(
+                        access.monthlies()
+                                .filter(rent -> rent.recipient() == creditor)
+                                .map(Mandate.Monthly::name),
+                        claims.named(creditor, new ClaimKey(debtor, mark.getAsLong(), 0)).stream()
+                                .map(written -> written.getValue().name()))
+                .filter(name -> ClaimKey.markOf(name) == mark.getAsLong())
+                .findFirst()
+                .orElse(reference);
+    }
+
     /** A creditor must not catch a rent or a refund with an invoice of its name, and still be owed it. */
-    private SortedMap<ClaimKey, Claim> payableUnder(long creditor, ClaimKey named, Optional<Mandate.Monthly> rent) {
+    private SortedMap<ClaimKey, Claim> payableUnder(long creditor, String name) {
+        Optional<Mandate.Monthly> rent = rentCalled(name, creditor);
+        if (rent.isEmpty() && !claims.mayHaveAny(creditor)) {
+            return Collections.emptySortedMap();
+        }
+        ClaimKey named = ClaimKey.of(debtor, name, 0);
         SortedMap<ClaimKey, Claim> all = openUnder(creditor, named, rent);
         SortedMap<ClaimKey, Claim> months = all.tailMap(named.withSlot(ClaimKey.slotOf(0)));
         if (rent.isPresent() || !months.isEmpty()) {
@@ -216,10 +273,36 @@ final class DebtBook {
         });
     }
 
-    /** A rent that owes nothing may also have yet to begin. */
-    private boolean isPaidForNow(Mandate.Monthly rent) {
-        long last = rent.nextMonth() - 1;
-        return Months.isOpen(last, timeMillis) && collected.mayHave(rent, last, access);
+    private Verdict whyNothingIsOwed(long creditor, String name) {
+        Optional<Mandate.Monthly> rent = rentCalled(name, creditor);
+        Verdict ofMonths = ofSettledMonths(creditor, name);
+        if (rent.isEmpty()) {
+            return claims.mayHaveAny(creditor) && wasPaid(creditor, ClaimKey.of(debtor, name, 0))
+                    ? Verdict.ALREADY_PAID
+                    : ofMonths;
+        }
+        if (isVersion2) {
+            long last = rent.get().nextMonth() - 1;
+            return Months.isOpen(last, timeMillis) && collected.mayHaveInVersion2(rent.get(), last, access)
+                    ? Verdict.ALREADY_PAID
+                    : Verdict.NO_SUCH_CLAIM;
+        }
+        // It has yet to begin. The payment may be meant for its first month, or for one before.
+        return ofMonths == Verdict.NO_SUCH_CLAIM ? Verdict.NOT_DUE : ofMonths;
+    }
+
+    /** A month stays settled when its mandate ends. While two are open and only the earlier is, a payment may be meant for either. */
+    private Verdict ofSettledMonths(long creditor, String name) {
+        if (isVersion2
+                || collected.marks().isEmpty()
+                || !collected.mayHaveAny(creditor, Months.earliestAt(timeMillis))) {
+            return Verdict.NO_SUCH_CLAIM;
+        }
+        LongPredicate isSettled = month -> collected.of(name, creditor, month, access) == Collected.Known.SETTLED;
+        if (isSettled.test(Months.latestAt(timeMillis))) {
+            return Verdict.ALREADY_PAID;
+        }
+        return Months.openAt(timeMillis).anyMatch(isSettled) ? Verdict.CANNOT_TELL : Verdict.NO_SUCH_CLAIM;
     }
 
     private boolean wasPaid(long creditor, ClaimKey named) {

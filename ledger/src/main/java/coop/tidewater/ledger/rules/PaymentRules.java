@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -12,8 +13,10 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.PaidRequests;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -29,6 +32,7 @@ final class PaymentRules {
     private final DebtBook.Opener debts;
     private final AccessRules accessRules;
     private final long timeMillis;
+    private final boolean isVersion2;
 
     PaymentRules(Records records, RequestBook requests, DebtBook.Opener debts, PayRuns runs, long timeMillis) {
         this.debts = debts;
@@ -38,11 +42,14 @@ final class PaymentRules {
         this.requests = requests;
         this.accessRules = debts.accessRules();
         this.timeMillis = timeMillis;
+        this.isVersion2 = !records.isSince(Version.THIRD);
     }
 
     Verdict transfer(ActingAccount payer, Operation.Transfer transfer) {
         if (payer.account().extended().isEmpty()
-                && (transfer.reference().isEmpty() || !debts.claims().mayHaveAny(transfer.recipient()))) {
+                && (transfer.reference().isEmpty()
+                        || (payer.account().collected().marks().isEmpty()
+                                && !debts.claims().mayHaveAny(transfer.recipient())))) {
             return move(payer.number(), transfer.recipient(), transfer.amount(), false);
         }
         DebtBook book = debts.of(payer.number());
@@ -94,8 +101,14 @@ final class PaymentRules {
     }
 
     private Verdict once(long payer, Operation.PayRequest request, Supplier<Verdict> pay) {
-        if (requests.find(payer, request).isPresent()) {
-            return Verdict.ALREADY_PAID;
+        Optional<PaidRequests.Entry> mark = requests.find(payer, request);
+        if (mark.isPresent()) {
+            // The mark may be that of an earlier month, or of a forgotten invoice.
+            boolean mayBeAnother = request.madeSecond() == 0
+                    || request.madeSecond() != mark.get().madeSecond();
+            return !isVersion2 && mayBeAnother && debts.of(payer).awaits(request.transfer())
+                    ? Verdict.CANNOT_TELL
+                    : Verdict.ALREADY_PAID;
         }
         // The rows without a reference bear their run's name, and the ledger does not keep them.
         if (requests.summaryOf(payer).mayHaveForgotten(request) || runs.exists(payer, request.reference())) {
@@ -140,7 +153,7 @@ final class PaymentRules {
         }
         Verdict verdict = payIfCarried(asked, consent.access(), true);
         if (verdict == Verdict.DONE) {
-            requests.note(asked.treasury(), dated, false);
+            requests.note(asked.treasury(), isVersion2 ? dated : asRequest(dated.transfer()), false);
         }
         return verdict;
     }
@@ -178,7 +191,7 @@ final class PaymentRules {
         return verdict == Verdict.DONE ? accessRules.store(asked.treasury(), book.access()) : verdict;
     }
 
-    /** It skips the rows whose request is paid already, or whose claim has less left. A treasury pays nothing but what its officers have approved. */
+    /** It skips the rows that it cannot pay for what their names stand for. A treasury pays nothing but what its officers have approved. */
     Outcome payBatch(ActingAccount payer, Operation.PayBatch batch) {
         DebtBook book = debts.of(payer.number());
         long credits = batch.credits().orElse(Long.MAX_VALUE);
@@ -188,19 +201,15 @@ final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
-        var skipped = new ArrayList<Integer>();
+        var skipped = new HashMap<Integer, Verdict>();
         var payable = new ArrayList<Operation.Transfer>(batch.payments());
         for (int place = 0; place < batch.payments(); place++) {
             Operation.Transfer row = batch.rows().get(place);
-            boolean isNamed = !row.reference().isEmpty();
-            if ((isNamed
-                            && requests.find(payer.number(), asRequest(row))
-                                    .filter(paid -> !paid.byRow())
-                                    .isPresent())
-                    || !fits(book, row, batch.run().name())) {
-                skipped.add(place);
-            } else {
+            Verdict ofRow = payRow(payer.number(), book, row, batch.run().name());
+            if (ofRow == Verdict.DONE) {
                 payable.add(row);
+            } else {
+                skipped.put(place, isVersion2 ? Verdict.ALREADY_PAID : ofRow);
             }
         }
         Verdict verdict = book.hasRoom() ? runs.pay(payer, batch, payable) : Verdict.OVER_BUDGET;
@@ -216,13 +225,17 @@ final class PaymentRules {
         return Outcome.skipping(skipped);
     }
 
-    /** A row without a reference can pay only a rent, so that wages read no tree. */
-    private static boolean fits(DebtBook book, Operation.Transfer row, String run) {
-        if (row.reference().isEmpty() && !book.hasRent(run, row.recipient())) {
-            return true;
+    /** What is owed comes first: a request's mark does not say which month or part it was for. */
+    private Verdict payRow(long payer, DebtBook book, Operation.Transfer row, String run) {
+        boolean isMarked = !row.reference().isEmpty()
+                && requests.find(payer, asRequest(row))
+                        .filter(paid -> !paid.byRow())
+                        .isPresent();
+        Verdict verdict = isMarked && isVersion2 ? Verdict.NO_SUCH_CLAIM : book.payRow(row, run);
+        if (verdict != Verdict.NO_SUCH_CLAIM) {
+            return verdict;
         }
-        Verdict verdict = book.pay(row.recipient(), row.reference().isEmpty() ? run : row.reference(), row.amount());
-        return verdict == Verdict.DONE || verdict == Verdict.NO_SUCH_CLAIM;
+        return isMarked ? Verdict.ALREADY_PAID : Verdict.DONE;
     }
 
     private Operation.PayRequest asRequest(Operation.Transfer row) {
@@ -265,7 +278,7 @@ final class PaymentRules {
         Verdict verdict = move(wanted.payer(), mandate.recipient(), owed.left(), book);
         if (verdict == Verdict.INSUFFICIENT_FUNDS && signer.number() != wanted.payer()) {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
-            accounts.set(wanted.payer(), payer.get());
+            accounts.change(wanted.payer(), same -> isVersion2 ? payer.get() : same);
             // So it stays owed, even if the mandate ends in this month.
             debts.claims().keepOwed(mandate.recipient(), key, owed);
             return Verdict.PAYER_SHORT;

@@ -50,8 +50,12 @@ public interface Records {
 
     Array<Erasures> erasures();
 
-    /** Whether the open block was ordered under that version of the protocol, or a later one. An upgrade that it enacts starts after it. */
-    boolean isSince(int version);
+    /** Of the protocol under which the open block was ordered. An upgrade that it enacts starts after it. */
+    int version();
+
+    default boolean isSince(int version) {
+        return version() >= version;
+    }
 
     Governance governance();
 

@@ -76,7 +76,7 @@ final class TreeConversion {
             if (old.extended().isPresent()) {
                 Account account = old.withAccess(withoutArrears(old.extended().get()));
                 records.accounts().set(number, account);
-                new AccessLists(trees).update(number, old.extended(), account);
+                new AccessLists(trees, records.version()).update(number, old.extended(), account);
             }
         }
         trees.seal();
@@ -140,7 +140,7 @@ final class TreeConversion {
         }
         trees.of(Sorts.ACCOUNTS, account.coop()).put(number, true);
         account.extended().ifPresent(access -> {
-            new AccessLists(trees).update(number, Optional.empty(), account);
+            new AccessLists(trees, records.version()).update(number, Optional.empty(), account);
             hold(number, Prices.of(access), Prices.of(access) / Prices.MEMORY_WEIGHT + OLD_ACCESS_SURCHARGE_BYTES);
         });
     }

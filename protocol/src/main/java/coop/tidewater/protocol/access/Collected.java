@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.access;
 
 import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -8,63 +9,156 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The standing payments that an account has made for the last month for which it made any. It outlives their mandates, so that
- * one which is set up again cannot pay that month again. It may take a payment for made that was not, but never the reverse.
+ * The rents that an account has settled for the last month for which it settled any, and for the month before. So it covers both months
+ * that can be open at once. It outlives their mandates, so that nothing pays such a month again.
  *
- * @param marks one for each name and recipient. A full list stands for all
+ * @param marks one for each name, recipient and month. Those of earlier versions are a hash of name and recipient together
  */
-public record Collected(long month, List<Integer> marks) {
+public record Collected(long month, List<Long> marks) {
     public static final Collected NONE = new Collected(0, List.of());
-    public static final int MAX_MARKS = Access.MAX_MANDATES;
 
-    private static final int MARK_BITS = 24;
-    /** Set in the mark of a folded name. Version 1 marked names as they were spelt. */
-    private static final int FOLDED = 1 << MARK_BITS;
+    /** An account may replace half of its mandates within a month. */
+    public static final int MAX_MARKS_OF_MONTH = Access.MAX_MANDATES * 3 / 2;
 
-    /** @param payer whose mandates say what the marks of spelt names stand for. One that none explains may be any spelling */
-    public boolean mayHave(Mandate.Monthly payment, long paidMonth, Access payer) {
-        if (paidMonth != month) {
-            return paidMonth < month;
+    private static final int HASH_BITS = 24;
+
+    /** Set in version 2's marks. Version 1 marked names as they were spelt. */
+    private static final long FOLDED = 1L << HASH_BITS;
+
+    /** Set in the marks of the month before. */
+    private static final long EARLIER = 2 * FOLDED;
+
+    /** Above it stands the recipient plus 1, so that a name can be mistaken only for another between the same two. */
+    private static final int RECIPIENT_SHIFT = HASH_BITS + 2;
+
+    public enum Known {
+        SETTLED,
+        UNSETTLED,
+        UNKNOWN
+    }
+
+    /** @param payer whose mandates say what version 1's marks stand for. One that none explains may be any spelling */
+    public Known of(String name, long recipient, long asked, Access payer) {
+        List<Long> ofMonth = explainedBy(payer).marksOf(asked);
+        if (ofMonth.stream().anyMatch(mark -> isOf(mark, name, recipient))) {
+            return Known.SETTLED;
         }
-        return covers(markOf(payment))
+        boolean isForgotten =
+                asked < month - 1 || (asked < month && marksOf(month).stream().anyMatch(mark -> mark < EARLIER));
+        return isForgotten || ofMonth.stream().anyMatch(mark -> mark < FOLDED) ? Known.UNKNOWN : Known.UNSETTLED;
+    }
+
+    /** Whether {@link #of} could say that anything to that recipient is settled. It hashes nothing. */
+    public boolean mayHaveAny(long recipient, long fromMonth) {
+        return fromMonth <= month
+                && marks.stream().map(Collected::recipientOf).anyMatch(named -> named < 0 || named == recipient);
+    }
+
+    /** Whether it has settled a rent to that recipient whose name has none of those {@linkplain ClaimKey#markOf marks}. */
+    public boolean hasBesides(long recipient, long asked, List<Long> names) {
+        return marksOf(asked).stream()
+                .anyMatch(mark -> recipientOf(mark) == recipient
+                        && names.stream().noneMatch(name -> mark == markOf(name, recipient)));
+    }
+
+    public boolean hasRoomIn(long settled) {
+        return marksOf(settled).size() < MAX_MARKS_OF_MONTH;
+    }
+
+    /** It is unchanged for a month that is too old, or has no {@linkplain #hasRoomIn room}. */
+    public Collected with(String name, long recipient, long settled) {
+        long mark = markOf(ClaimKey.markOf(name), recipient);
+        if (settled < month - 1 || !hasRoomIn(settled) || marksOf(settled).contains(mark)) {
+            return this;
+        }
+        Stream<Long> kept = settled <= month
+                ? marks.stream()
+                : marksOf(settled - 1).stream().map(old -> old | EARLIER);
+        return new Collected(
+                Math.max(month, settled),
+                Stream.concat(kept, Stream.of(settled < month ? mark | EARLIER : mark))
+                        .toList());
+    }
+
+    /** With today's mark for each older one that belongs to one of these mandates. Once a mandate has ended, nothing else explains it. */
+    public Collected explainedBy(Access payer) {
+        return marks.stream().allMatch(mark -> recipientOf(mark) >= 0)
+                ? this
+                : new Collected(
+                        month,
+                        marks.stream()
+                                .map(mark -> payer.monthlies()
+                                        // Version 1 let a rent name any number.
+                                        .filter(rent -> rent.recipient() < Integer.MAX_VALUE)
+                                        .filter(rent -> isOf(mark & ~EARLIER, rent.name(), rent.recipient()))
+                                        .map(rent -> markOf(ClaimKey.markOf(rent.name()), rent.recipient())
+                                                | (mark & EARLIER))
+                                        .findFirst()
+                                        .orElse(mark))
+                                .toList());
+    }
+
+    /** Version 2's guess. It may take a payment for made that was not, but never the reverse. */
+    public boolean mayHaveInVersion2(Mandate.Monthly payment, long asked, Access payer) {
+        if (asked != month) {
+            return asked < month;
+        }
+        long folded = foldedMarkOf(payment.name(), payment.recipient());
+        return coversInVersion2(folded)
                 || marks.stream()
                         .anyMatch(mark -> mark < FOLDED
                                 && payer.monthlies()
-                                        .noneMatch(other -> mark == markOf(other.name(), other.recipient())
-                                                && markOf(other) != markOf(payment)));
+                                        .noneMatch(other -> mark == speltMarkOf(other.name(), other.recipient())
+                                                && foldedMarkOf(other.name(), other.recipient()) != folded));
     }
 
-    public Collected with(Mandate.Monthly payment, long paidMonth) {
-        return with(payment.name(), payment.recipient(), paidMonth);
-    }
-
-    public Collected with(String name, long recipient, long paidMonth) {
-        int mark = foldedMarkOf(name, recipient);
-        if (paidMonth < month || (paidMonth == month && covers(mark))) {
+    /** Version 2 keeps only one month, in which a full list stands for all. */
+    public Collected withInVersion2(String name, long recipient, long settled) {
+        long mark = foldedMarkOf(name, recipient);
+        if (settled < month || (settled == month && coversInVersion2(mark))) {
             return this;
         }
-        Stream<Integer> earlier = paidMonth == month ? marks.stream() : Stream.empty();
-        return new Collected(paidMonth, Stream.concat(earlier, Stream.of(mark)).toList());
+        return new Collected(
+                settled,
+                Stream.concat(marksOf(settled).stream(), Stream.of(mark)).toList());
     }
 
-    private boolean covers(int mark) {
-        return marks.size() == MAX_MARKS || marks.contains(mark);
+    private boolean coversInVersion2(long mark) {
+        return marks.size() == Access.MAX_MANDATES || marks.contains(mark);
     }
 
-    private static int markOf(Mandate.Monthly payment) {
-        return foldedMarkOf(payment.name(), payment.recipient());
+    private List<Long> marksOf(long asked) {
+        return marks.stream()
+                .filter(mark -> asked == ((mark & EARLIER) == 0 ? month : month - 1))
+                .map(mark -> mark & ~EARLIER)
+                .toList();
     }
 
-    private static int foldedMarkOf(String name, long recipient) {
-        return FOLDED | markOf(PaymentName.fold(name), recipient);
+    private static boolean isOf(long mark, String name, long recipient) {
+        return recipientOf(mark) < 0
+                ? mark == (mark < FOLDED ? speltMarkOf(name, recipient) : foldedMarkOf(name, recipient))
+                : recipientOf(mark) == recipient && mark == markOf(ClaimKey.markOf(name), recipient);
     }
 
-    private static int markOf(String name, long recipient) {
-        return (int) (Hash.of(new Encoder().text(name).varint(recipient)).first() >>> (Long.SIZE - MARK_BITS));
+    /** -1 for the mark of an earlier version. */
+    private static long recipientOf(long mark) {
+        return (mark >>> RECIPIENT_SHIFT) - 1;
+    }
+
+    private static long markOf(long name, long recipient) {
+        return ((recipient + 1) << RECIPIENT_SHIFT) | (name >>> (Long.SIZE - HASH_BITS));
+    }
+
+    private static long foldedMarkOf(String name, long recipient) {
+        return FOLDED | speltMarkOf(PaymentName.fold(name), recipient);
+    }
+
+    private static long speltMarkOf(String name, long recipient) {
+        return Hash.of(new Encoder().text(name).varint(recipient)).first() >>> (Long.SIZE - HASH_BITS);
     }
 
     public static Collected decode(Decoder in) {
-        return new Collected(in.varint(), in.list(MAX_MARKS, from -> from.varint(2 * FOLDED - 1)));
+        return new Collected(in.varint(), in.list(2 * MAX_MARKS_OF_MONTH, Decoder::varint));
     }
 
     public void encode(Encoder out) {

@@ -5,8 +5,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 
-/** What votes and delays are worth at one block time, given the keys that the voters' own accounts have then. It changes nothing. */
-public record Electorate(LongFunction<Optional<Account>> accounts, long timeMillis) {
+/**
+ * What votes and delays are worth at one block time, given the keys that the voters' own accounts have then. It changes nothing.
+ *
+ * @param version of the protocol
+ */
+public record Electorate(LongFunction<Optional<Account>> accounts, long timeMillis, int version) {
     /** Of an account that exists. */
     public Access accessOf(long account) {
         return accounts.apply(account).orElseThrow().accessAt(timeMillis);

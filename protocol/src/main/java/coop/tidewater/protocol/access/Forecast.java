@@ -37,7 +37,8 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
         if (electorate
                 .accounts()
                 .apply(signer)
-                .filter(own -> Standing.ofKey(signer, own, key, change, electorate.timeMillis()) == Standing.OPEN)
+                .filter(own -> Standing.ofKey(signer, own, key, change, electorate.timeMillis(), electorate.version())
+                        == Standing.OPEN)
                 .isEmpty()) {
             return refused(Verdict.NO_VOTE, before);
         }

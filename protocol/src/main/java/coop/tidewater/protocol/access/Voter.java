@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.util.Collections;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -128,8 +130,9 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         if (replaced.filter(found -> !found.held()).isPresent()) {
             return Verdict.MANDATE_EXISTS;
         }
-        if (mandate instanceof Mandate.Monthly monthly && wouldPayAgain(ward, access, monthly)) {
-            return Verdict.NOT_DUE;
+        Verdict ofMonths = mandate instanceof Mandate.Monthly rent ? checkMonths(ward, access, rent) : Verdict.DONE;
+        if (ofMonths != Verdict.DONE) {
+            return ofMonths;
         }
         return fitIf(!mandate.held()
                 && (replaced.isPresent() || access.mandates().size() < Access.MAX_MANDATES)
@@ -139,10 +142,21 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
     }
 
     /** No read can tell a client this: the month may be paid, and its mandate end, while the vote is on its way. */
-    private boolean wouldPayAgain(long payer, Access access, Mandate.Monthly granted) {
+    private Verdict checkMonths(long payer, Access access, Mandate.Monthly granted) {
         Collected collected = electorate.accounts().apply(payer).orElseThrow().collected();
-        return Months.openAt(electorate.timeMillis())
-                .anyMatch(month -> granted.isDueIn(month) && collected.mayHave(granted, month, access));
+        LongStream due = Months.openAt(electorate.timeMillis()).filter(granted::isDueIn);
+        if (electorate.version() < Version.THIRD) {
+            return due.anyMatch(month -> collected.mayHaveInVersion2(granted, month, access))
+                    ? Verdict.NOT_DUE
+                    : Verdict.DONE;
+        }
+        List<Collected.Known> known = due.mapToObj(
+                        month -> collected.of(granted.name(), granted.recipient(), month, access))
+                .toList();
+        if (known.contains(Collected.Known.SETTLED)) {
+            return Verdict.NOT_DUE;
+        }
+        return known.contains(Collected.Known.UNKNOWN) ? Verdict.CANNOT_TELL : Verdict.DONE;
     }
 
     private static Verdict fitIf(boolean fits) {

@@ -8,22 +8,29 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What came of an action that took a position.
  *
  * @param created the number of the account, space, post or proposal that it created, if any. With <em>already enrolled</em>, the key's account
- * @param skippedRows the places, ascending, of the rows that a batch left out because they were paid already
+ * @param skipped by place, why a batch left a row out
  * @param salt 0 for none. A row of a pay run has no signature, so without one its hash in a colleague's receipt would confirm a guess of the wage. It is
  *     no part of what came of it, so {@link #equals} ignores it
  */
-public record Outcome(Verdict verdict, OptionalLong created, List<Integer> skippedRows, long salt) {
+public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, Verdict> skipped, long salt) {
     public static final Outcome DONE = new Outcome(Verdict.DONE, OptionalLong.empty());
 
     /** In place of the verdict. */
     private static final int DONE_BUT_FOR_ROWS = 0x80;
+
+    /** The same if any was left out for another reason than that it was paid. */
+    private static final int DONE_BUT_FOR_REFUSED_ROWS = 0x82;
 
     /** Before a salt and the rest. */
     private static final int SALTED = 0x81;
@@ -32,16 +39,29 @@ public record Outcome(Verdict verdict, OptionalLong created, List<Integer> skipp
     private static final long OF_A_BATCH = 1;
 
     public Outcome(Verdict verdict, OptionalLong created) {
-        this(verdict, created, List.of(), 0);
+        this(verdict, created, Collections.emptySortedMap(), 0);
     }
 
+    public static Outcome skipping(Map<Integer, Verdict> rows) {
+        return rows.isEmpty()
+                ? DONE
+                : new Outcome(
+                        Verdict.DONE, OptionalLong.empty(), Collections.unmodifiableSortedMap(new TreeMap<>(rows)), 0);
+    }
+
+    /** For rows that were paid already. */
     public static Outcome skipping(List<Integer> rows) {
-        return rows.isEmpty() ? DONE : new Outcome(Verdict.DONE, OptionalLong.empty(), List.copyOf(rows), 0);
+        return skipping(rows.stream().collect(Collectors.toMap(row -> row, _ -> Verdict.ALREADY_PAID)));
+    }
+
+    /** The places, ascending, of the rows that a batch left out. */
+    public List<Integer> skippedRows() {
+        return List.copyOf(skipped.keySet());
     }
 
     /** That of one row of the batch that succeeded with this one. */
     public Outcome ofRow(int place, Hash batchId) {
-        Outcome plain = Collections.binarySearch(skippedRows, place) < 0 ? DONE : of(Verdict.ALREADY_PAID);
+        Outcome plain = of(skipped.getOrDefault(place, Verdict.DONE));
         if (salt == 0) {
             return plain;
         }
@@ -60,7 +80,7 @@ public record Outcome(Verdict verdict, OptionalLong created, List<Integer> skipp
     }
 
     private Outcome with(long newSalt) {
-        return new Outcome(verdict, created, skippedRows, newSalt);
+        return new Outcome(verdict, created, skipped, newSalt);
     }
 
     @Override
@@ -68,12 +88,12 @@ public record Outcome(Verdict verdict, OptionalLong created, List<Integer> skipp
         return other instanceof Outcome that
                 && verdict == that.verdict
                 && created.equals(that.created)
-                && skippedRows.equals(that.skippedRows);
+                && skipped.equals(that.skipped);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(verdict, created, skippedRows);
+        return Objects.hash(verdict, created, skipped);
     }
 
     public static Outcome of(Verdict verdict) {
@@ -111,25 +131,39 @@ public record Outcome(Verdict verdict, OptionalLong created, List<Integer> skipp
     }
 
     private static Outcome decode(int code, Decoder in) {
-        if (code == DONE_BUT_FOR_ROWS) {
+        if (code == DONE_BUT_FOR_ROWS || code == DONE_BUT_FOR_REFUSED_ROWS) {
             List<Integer> rows = in.list(RunId.BATCH_ROWS, from -> from.varint(RunId.BATCH_ROWS - 1));
             require(
                     !rows.isEmpty()
                             && rows.equals(rows.stream().sorted().distinct().toList()),
                     "skipped rows do not ascend");
-            return skipping(rows);
+            var why = new TreeMap<Integer, Verdict>();
+            rows.forEach(row -> why.put(row, code == DONE_BUT_FOR_ROWS ? Verdict.ALREADY_PAID : Verdict.decode(in)));
+            Outcome outcome = skipping(why);
+            require(
+                    !why.containsValue(Verdict.DONE) && outcome.hasRefusedRows() == (code == DONE_BUT_FOR_REFUSED_ROWS),
+                    "skipped rows have the wrong verdicts");
+            return outcome;
         }
         Verdict verdict = Verdict.ofCode(code);
         long created = in.varint();
         return new Outcome(verdict, created == 0 ? OptionalLong.empty() : OptionalLong.of(created - 1));
     }
 
+    private boolean hasRefusedRows() {
+        return skipped.values().stream().anyMatch(why -> why != Verdict.ALREADY_PAID);
+    }
+
     public void encode(Encoder out) {
         if (salt != 0) {
             out.octet(SALTED).fixed64(salt);
         }
-        if (!skippedRows.isEmpty()) {
-            out.octet(DONE_BUT_FOR_ROWS).list(skippedRows, (row, into) -> into.varint(row));
+        if (!skipped.isEmpty()) {
+            out.octet(hasRefusedRows() ? DONE_BUT_FOR_REFUSED_ROWS : DONE_BUT_FOR_ROWS)
+                    .list(skippedRows(), (row, into) -> into.varint(row));
+            if (hasRefusedRows()) {
+                skipped.values().forEach(why -> why.encode(out));
+            }
             return;
         }
         verdict.encode(out);

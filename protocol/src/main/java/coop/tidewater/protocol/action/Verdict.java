@@ -99,7 +99,9 @@ public enum Verdict {
     ACCOUNT_CLOSED(105, "the account is closed"),
     UNSEEN_NAME(
             106,
-            "the sealed reference may name a rent or an invoice that the payer's device could not see; pay with the reference unsealed");
+            "the sealed reference may name a rent or an invoice that the payer's device could not see; pay with the reference unsealed"),
+    /** Since version 3. */
+    CANNOT_TELL(107, "the ledger cannot tell whether that is paid already; see the statement");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.api;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Transaction;
@@ -78,9 +79,10 @@ public sealed interface Response
             return signer.anchor();
         }
 
+        /** No final standing depends on the version. */
         public Standing standingOf(Action action) {
             var account = signer.open(new Query.OfNumber(action.signer(), action.number()));
-            return Standing.of(action, account, anchor().header().timeMillis());
+            return Standing.of(action, account, anchor().header().timeMillis(), Version.newest());
         }
 
         @Override

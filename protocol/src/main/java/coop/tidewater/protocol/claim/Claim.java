@@ -18,6 +18,9 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
     /** 31 December 9999. */
     public static final int LAST_DAY = 2_932_896;
 
+    /** So long after an invoice has ended, its name is free again. */
+    private static final int KEPT_DAYS = 400;
+
     /** The debtor's. An invoice is not owed until it is accepted, though it can be paid. */
     public enum Consent {
         OFFERED,
@@ -50,6 +53,11 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
 
     public boolean isOpen() {
         return left() > 0 && consent != Consent.DECLINED;
+    }
+
+    /** Whether it ended so long ago that it stops no repeat, though a tree may still hold it. */
+    public boolean hasLapsedAt(long timeMillis) {
+        return !isOpen() && day + KEPT_DAYS < dayAt(timeMillis);
     }
 
     public Claim withPayment(long more) {

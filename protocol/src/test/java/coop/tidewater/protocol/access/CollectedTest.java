@@ -1,11 +1,15 @@
 package coop.tidewater.protocol.access;
 
+import static coop.tidewater.protocol.access.Collected.Known.SETTLED;
+import static coop.tidewater.protocol.access.Collected.Known.UNKNOWN;
+import static coop.tidewater.protocol.access.Collected.Known.UNSETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CollectedTest {
@@ -15,14 +19,51 @@ class CollectedTest {
     @Test
     void aMonthThatVersion1PaidStaysPaidUnderAnotherSpelling() {
         int spelt = (int) (Hash.of(new Encoder().text("Rent").varint(9)).first() >>> 40);
-        var collected = new Collected(MONTH, List.of(spelt));
+        var collected = new Collected(MONTH, List.of((long) spelt));
         Access ended = Access.of(KEY);
         Access standing = ended.carrying(new Motion.Grant(monthly("Rent")));
 
-        assertThat(collected.mayHave(monthly("rent"), MONTH, ended)).isTrue();
-        assertThat(collected.mayHave(monthly("rent"), MONTH, standing)).isTrue();
-        assertThat(collected.mayHave(monthly("Gas"), MONTH, standing)).isFalse();
-        assertThat(collected.mayHave(monthly("rent"), MONTH + 1, ended)).isFalse();
+        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH, ended)).isTrue();
+        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH, standing))
+                .isTrue();
+        assertThat(collected.mayHaveInVersion2(monthly("Gas"), MONTH, standing)).isFalse();
+        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH + 1, ended))
+                .isFalse();
+
+        assertThat(collected.of("rent", 9, MONTH, standing)).isEqualTo(SETTLED);
+        assertThat(collected.explainedBy(standing).of("rent", 9, MONTH, ended)).isEqualTo(SETTLED);
+    }
+
+    @Test
+    void aMarkOfVersion1NeverCallsAnotherRentPaid() {
+        int spelt = (int) (Hash.of(new Encoder().text("Rent").varint(9)).first() >>> 40);
+        var collected = new Collected(MONTH, List.of((long) spelt));
+        Access ended = Access.of(KEY);
+        Access standing = ended.carrying(new Motion.Grant(monthly("Rent")));
+
+        assertThat(collected.explainedBy(standing).of("Studio", 8, MONTH, ended))
+                .isEqualTo(UNSETTLED);
+        assertThat(collected.of("Rent", 9, MONTH, ended)).isEqualTo(SETTLED);
+        assertThat(collected.of("Studio", 8, MONTH, ended))
+                .as("nothing explains it")
+                .isEqualTo(UNKNOWN);
+        assertThat(collected.of("Studio", 8, MONTH + 1, ended)).isEqualTo(UNSETTLED);
+    }
+
+    @Test
+    void bothMonthsThatCanBeOpenAreKnown() {
+        Access none = Access.of(KEY);
+        Collected collected = Collected.NONE
+                .withInVersion2("Rent", 9, MONTH)
+                .with("Gas", 8, MONTH + 1)
+                .with("Shed", 9, MONTH);
+
+        assertThat(Stream.of("Rent", "shed", "Gas").map(name -> collected.of(name, 9, MONTH, none)))
+                .containsExactly(SETTLED, SETTLED, UNSETTLED);
+        assertThat(Stream.of("Rent", "Gas").map(name -> collected.of(name, 8, MONTH + 1, none)))
+                .containsExactly(UNSETTLED, SETTLED);
+        assertThat(collected.of("Rent", 9, MONTH - 1, none)).isEqualTo(UNKNOWN);
+        assertThat(collected.with("Gas", 8, MONTH + 3).marks()).hasSize(1);
     }
 
     private static Mandate.Monthly monthly(String name) {

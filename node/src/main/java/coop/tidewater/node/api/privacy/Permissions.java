@@ -78,9 +78,13 @@ public final class Permissions {
         return reader == account || isTrustee(reader, account, Board::areOfficers) || isNamed(reader, account);
     }
 
+    /** Only its officers say who reads a treasury, and they cannot strike off a reader whom its key has named. */
     private boolean isNamed(long reader, long account) {
         var query = new Query.OfEntry<>(Sorts.READERS, account, reader);
         return ledger.account(account).flatMap(Account::tree).isPresent()
+                && accessOf(account)
+                        .filter(access -> access.board().areOfficers())
+                        .isEmpty()
                 && ledger.read(query)
                         .open(query)
                         .filter(key -> hasKey(account, key))

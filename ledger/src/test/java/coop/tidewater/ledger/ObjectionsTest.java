@@ -1,0 +1,67 @@
+package coop.tidewater.ledger;
+
+import static coop.tidewater.ledger.AccessTest.trustees;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Change;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What one key can always do, and what it cannot do alone. */
+class ObjectionsTest {
+    private static final long OWNER = 4;
+    private static final Duration DELAY = Duration.ofDays(3);
+    private static final Operation HALT = new Operation.Vote(OWNER, Motion.HALT);
+
+    private final Town town = new Town();
+    private final Ledger ledger = town.open();
+
+    @Test
+    void aFrozenAccountCanBeHaltedThoughAThiefHasVotedWithTheSameKey() {
+        attempt(new Operation.Vote(OWNER, new Motion.Appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY))));
+        attempt(new Operation.Recover(OWNER, NewKey.forRotation(Town.key("thief"), OWNER)));
+        assertThat(town.vote(ledger, new Change.SetFrozen(OWNER, true))).isEqualTo(Verdict.DONE);
+
+        assertThat(attempt(HALT)).contains(Verdict.DONE);
+        assertThat(attempt(HALT)).as("a second").isEmpty();
+        town.pass(DELAY.toMillis());
+        assertThat(Town.read(ledger, new Query.OfAccount(OWNER))
+                        .orElseThrow()
+                        .accessAt(town.nowMillis())
+                        .keys())
+                .containsExactly(Town.keyOf(OWNER).publicKey());
+    }
+
+    @Test
+    void freeVotesCannotTakeTurnsWithoutEnd() {
+        attempt(new Operation.AddKey(NewKey.forRotation(Town.key("tablet"), OWNER)));
+        var junk = Operation.Publish.unsalted(99, new byte[16_000]);
+        while (attempt(junk).isPresent()) {}
+        var claim = new Operation.Recover(OWNER, NewKey.forRotation(Town.keyOf(OWNER), OWNER));
+
+        assertThat(IntStream.range(0, 5_000)
+                        .anyMatch(turn -> attempt(turn % 2 == 0 ? HALT : claim).isEmpty()))
+                .isTrue();
+    }
+
+    @Test
+    void aTreasurysOwnKeyNamesNoReader() {
+        assertThat(attempt(new Operation.NameReader(8, true))).contains(Verdict.DONE);
+        attempt(new Operation.Vote(OWNER, new Motion.Appoint(Board.ofOfficers(trustees(5, 6), 2))));
+
+        assertThat(attempt(new Operation.NameReader(9, true))).contains(Verdict.NO_VOTE);
+        assertThat(attempt(new Operation.NameReader(8, false))).contains(Verdict.DONE);
+    }
+
+    private Optional<Verdict> attempt(Operation operation) {
+        return town.attempt(ledger, OWNER, Town.keyOf(OWNER), operation);
+    }
+}

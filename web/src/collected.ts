@@ -1,0 +1,52 @@
+/** The months of rent that an account's record remembers as settled (docs/PROTOCOL.md, "Records"). */
+import type { Access, Monthly } from "./access.ts";
+import { markOf } from "./crypto.ts";
+import { foldName } from "./payment-name.ts";
+import type { Account } from "./state.ts";
+import { text, varint } from "./wire.ts";
+
+const FULL_IN_VERSION_2 = 16;
+const FOLDED = 1n << 24n;
+const EARLIER = 1n << 25n;
+const RECIPIENT_SHIFT = 26n;
+
+type Payer = Pick<Account, "collected">;
+
+/** The marks of versions 1, 2 and 3. */
+const spelt = ({ name, recipient }: Monthly) => markOf(3, text.encode(name), varint.encode(recipient));
+const folded = (rent: Monthly) => FOLDED | spelt({ ...rent, name: foldName(rent.name) });
+const exact = ({ name, recipient }: Monthly) =>
+  ((recipient + 1n) << RECIPIENT_SHIFT) | markOf(3, text.encode(foldName(name)));
+
+const isOf = (mark: bigint, rent: Monthly) => mark === exact(rent) || mark === folded(rent) || mark === spelt(rent);
+const rentsIn = ({ mandates }: Access) => mandates.filter((each) => each.kind === "monthly");
+
+const marksOf = ({ collected }: Payer, month: bigint) =>
+  collected?.marks
+    .filter((mark) => month === collected.month - (mark & EARLIER ? 1n : 0n))
+    .map((mark) => mark & ~EARLIER) ?? [];
+
+/** A mandate that is not due may also have yet to begin. */
+export const hasPaidMonth = (payer: Payer, rent: Monthly, month: bigint) =>
+  rent.nextMonth > month && marksOf(payer, month).some((mark) => isOf(mark, rent));
+
+/** A mark of version 1 that none of the payer's mandates explains may be any spelling. */
+export function knownOf(payer: Payer, access: Access, rent: Monthly, month: bigint) {
+  const marks = marksOf(payer, month).map((mark) => {
+    const known = rentsIn(access).find((each) => isOf(mark, each));
+    return known ? exact(known) : mark;
+  });
+  if (marks.some((mark) => isOf(mark, rent))) return "settled";
+  const last = payer.collected?.month ?? 0n;
+  const isForgotten = month < last - 1n || (month < last && marksOf(payer, last).some((mark) => mark < EARLIER));
+  return isForgotten || marks.some((mark) => mark < FOLDED) ? "unknown" : "unsettled";
+}
+
+export function mayHavePaidInVersion2({ collected }: Payer, access: Access, rent: Monthly, month: bigint): boolean {
+  if (collected?.month !== month) return month < (collected?.month ?? 0n);
+  const ofOthers = rentsIn(access).flatMap((each) => (folded(each) === folded(rent) ? [] : spelt(each)));
+  return (
+    collected.marks.length === FULL_IN_VERSION_2 ||
+    collected.marks.some((mark) => mark === folded(rent) || (mark < FOLDED && !ofOthers.includes(mark)))
+  );
+}
