@@ -5,6 +5,7 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.ReadBack;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
@@ -169,7 +170,9 @@ final class OpenRecords<T extends StateRecord> {
     private void writeBack(int place) {
         long number = numbers[place];
         int start = encoded.size();
-        ((StateRecord) Objects.requireNonNull(decoded[place])).encode(encoded);
+        var record = (StateRecord) Objects.requireNonNull(decoded[place]);
+        record.encode(encoded);
+        ReadBack.check(record, encoded, start, decode);
         int length = encoded.size() - start;
         if (number < cells.size()) {
             int sameBytes = stamps.note(number, newestBytesOf(place), new Decoder(encoded.buffer(), start, length));

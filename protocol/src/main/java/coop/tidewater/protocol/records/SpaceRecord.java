@@ -4,6 +4,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -36,6 +37,19 @@ public record SpaceRecord(long version, long owner, Optional<Fee> fee, int puts,
 
         public Content with(byte[] other) {
             return new Content(other, expiresMillis, isShared);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Content content
+                    && Arrays.equals(value, content.value)
+                    && expiresMillis == content.expiresMillis
+                    && isShared == content.isShared;
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(value);
         }
 
         static Content decode(Decoder in) {

@@ -2,6 +2,7 @@ package coop.tidewater.protocol.tree;
 
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.ReadBack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public record Entries<K, V>(Sort<K, V> sort, OwnerTree tree) {
     public void put(K key, V value) {
         var out = new Encoder(16);
         sort.values().encode().accept(value, out);
+        ReadBack.check(value, out, 0, sort.values().decode());
         tree.set(sort.keyBytes(key), out.toBytes());
     }
 

@@ -35,6 +35,7 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.wire.ReadBack;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -50,6 +51,10 @@ public final class RealLedger implements NodeLedger {
 
     /** The ledger promises to find the receipts of this many. */
     private static final int CHECKPOINTS_WITH_RECEIPTS = 256;
+
+    static {
+        ReadBack.switchOn();
+    }
 
     private final Genesis genesis;
     private final MemoryStore store;
