@@ -3,6 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.proof.Version1Evidence;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
@@ -20,6 +21,9 @@ public record EvidenceFile(RosterChain lineage, Evidence evidence) {
     public Seat verify(Hash network, Evidence.Judge judge) {
         Committee committee = lineage.verify(network).newest();
         UnprovedException.check(judge.upholds(evidence, committee), "it does not show a lie that a node signed");
+        UnprovedException.check(
+                !(evidence instanceof Version1Evidence old && old.mayBeOfTwoBeginnings()),
+                "it is of version 1, and an honest node would have signed the same if a rescue began that epoch twice");
         return committee.roster().seat(evidence.creator());
     }
 

@@ -65,12 +65,26 @@ public sealed interface Version1Evidence extends Evidence {
         }
     }
 
+    /**
+     * Whether an honest node may have signed all this. A rescue could begin an epoch a second time, with another roster too, and nothing
+     * in these events tells the two apart.
+     */
+    boolean mayBeOfTwoBeginnings();
+
     private static boolean isFor(Evidence evidence, Committee committee) {
         return committee.roster().version() == Version.FIRST
                 && evidence.epoch() == committee.id().number();
     }
 
     record OldFork(long epoch, int creator, OldEvent one, OldEvent other) implements Version1Evidence {
+        /** Less than it takes to stop a node, hold a rescue, and start it again. */
+        private static final long NO_RESCUE_MILLIS = 2_000;
+
+        @Override
+        public boolean mayBeOfTwoBeginnings() {
+            return epoch > 0 && Math.abs(one.timeMillis - other.timeMillis) > NO_RESCUE_MILLIS;
+        }
+
         @Override
         public boolean holds(Committee committee) {
             Hash network = committee.network();
@@ -103,6 +117,12 @@ public sealed interface Version1Evidence extends Evidence {
         @Override
         public int creator() {
             return event.slot.creator();
+        }
+
+        /** Only a proof of a fork is sound under one roster, and forged under another. */
+        @Override
+        public boolean mayBeOfTwoBeginnings() {
+            return epoch() > 0 && !excerpt.wasWholePost() && ForkProof.isOne(excerpt.item());
         }
 
         /** It errs for the accused: an action of a later form passes here, though the first version could not read it. */
