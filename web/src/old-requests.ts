@@ -6,6 +6,7 @@ import type { Line } from "./lines.ts";
 import { queries } from "./queries.ts";
 import { mayBeCalled, ReferenceReader } from "./reference-reader.ts";
 import { rowsBefore } from "./statement.ts";
+import { MAX_VARINT } from "./wire.ts";
 
 /** For a requester's clock, and for a transfer that was on its way at the move. */
 const SLACK_MILLIS = 86_400_000n;
@@ -20,7 +21,9 @@ export async function paymentOfOldRequest(
   const earliest = BigInt(made) * 1000n - SLACK_MILLIS;
   const from = earliest > 0n ? earliest : 0n;
   if (client.verifier.hadLeftVersion1Before(from)) return undefined;
-  const [present] = await client.readNewest([queries.account(payer)], trying);
+  let [present] = await client.readNewest([queries.account(payer)], trying);
+  // On an old answer, a node could hide the move and all that has been paid since.
+  if (!client.verifier.hadLeftVersion1Before(MAX_VARINT)) present = await client.read(queries.account(payer), trying);
   if (!present?.value || client.verifier.hadLeftVersion1Before(from)) return undefined;
   for await (const rows of rowsBefore(client, payer, present.value, { ...trying, from })) {
     for (const { line } of rows) {

@@ -21,7 +21,7 @@ const lines = { position: 301n, head: hash(NO_LINES.head, page.lines) };
 const RENT = { kind: "payRequest", recipient: 1n, amount: 25n, reference: "rent ✓", made: 0n } as const;
 
 /** Its store refuses every action with "signed". */
-async function outboxOfANetworkFoundedIn(version: bigint, givesLines = true): Promise<Outbox> {
+async function outboxOfANetworkFoundedIn(version: bigint, givesLines = true, time = NOW): Promise<Outbox> {
   const coops = new Federation(rosterOf(0n, upTo(4), version), (state) => ({
     ...state,
     accounts: state.accounts.map((bytes) => Account.encode({ ...decode(Account, bytes), lines, extension: undefined })),
@@ -34,7 +34,7 @@ async function outboxOfANetworkFoundedIn(version: bigint, givesLines = true): Pr
     response.end(
       concat(
         Frame.encode({ kind: "genesis", genesis: coops.genesis }),
-        Frame.encode({ kind: "at", anchor: coops.certify(coops.header({ time: NOW, position: 400n })) }),
+        Frame.encode({ kind: "at", anchor: coops.certify(coops.header({ time, position: 400n })) }),
         Frame.encode({ kind: "reply", tag: 0n, reply }),
       ),
     );
@@ -64,4 +64,9 @@ test("a request that the statement shows as paid a year ago is paid again only o
 test("without the statement it is not paid, unless the network never ran version 1", async () => {
   await assert.rejects((await outboxOfANetworkFoundedIn(1n, false)).send(RENT), NotSent);
   await assert.rejects((await outboxOfANetworkFoundedIn(2n, false)).send(RENT), /signed/);
+});
+
+test("nor on an old answer of version 1, which may hide the move", async () => {
+  const outbox = await outboxOfANetworkFoundedIn(1n, true, NOW - 3_600_000n);
+  await assert.rejects(outbox.send({ ...RENT, amount: 26n }), NotSent);
 });

@@ -1,6 +1,10 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.api.FrameWriter;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.wire.Encoder;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -31,6 +35,16 @@ final class FalseNode extends ChannelInitializer<SocketChannel> implements AutoC
 
     FalseNode(Script script) {
         this.script = script;
+    }
+
+    /** It answers every read from the founding state of that ledger, however old that is. */
+    static FalseNode showing(Ledger ledger) {
+        return new FalseNode(asked -> {
+            var answer = ledger.read(((Request.Read) asked.request()).query());
+            var frames = new Encoder();
+            new FrameWriter(ledger.genesis(), null, 0).write(asked.tag(), new Response.Value(answer), frames);
+            return frames.toBytes();
+        });
     }
 
     /** Gives its address. */

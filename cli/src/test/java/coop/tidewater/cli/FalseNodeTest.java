@@ -14,10 +14,8 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Frame;
-import coop.tidewater.protocol.api.FrameWriter;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
-import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Encoder;
@@ -100,7 +98,7 @@ class FalseNodeTest {
         wallet.link(dana, 0);
         try (Ledger ledger = foundedAt(
                         System.currentTimeMillis() - Duration.ofHours(3).toMillis(), dana);
-                var replayer = replaying(ledger)) {
+                var replayer = FalseNode.showing(ledger)) {
             terminal.succeeds("old", "connect " + ledger.genesis().hash() + " " + replayer.listen());
 
             assertThat(terminal.fails("old", "balance dana"))
@@ -150,19 +148,10 @@ class FalseNodeTest {
         long midnight =
                 Statement.Period.of(YearMonth.now(ZoneOffset.UTC).plusMonths(1)).untilMillis();
         try (Ledger ledger = foundedAt(midnight - 3_000, dana);
-                var replayer = replaying(ledger)) {
+                var replayer = FalseNode.showing(ledger)) {
             terminal.succeeds("late", "connect " + ledger.genesis().hash() + " " + replayer.listen());
             assertThat(terminal.fails("late", "mandate collect dana --as dana")).contains("what is due now");
         }
-    }
-
-    private static FalseNode replaying(Ledger ledger) {
-        return new FalseNode(asked -> {
-            var answer = ledger.read(((Request.Read) asked.request()).query());
-            var frames = new Encoder();
-            new FrameWriter(ledger.genesis(), null, 0).write(asked.tag(), new Response.Value(answer), frames);
-            return frames.toBytes();
-        });
     }
 
     private static Ledger foundedAt(long millis, Wallet.Key member) {

@@ -22,7 +22,8 @@ public final class Version1Forms {
 
     /**
      * Version 1 paid requests by plain transfers, which the ledger does not hold against them. If this one is old enough for that, it
-     * gives the newest equal payment on the payer's proved statement, and fails if no node gives that statement.
+     * gives the newest equal payment on the payer's proved statement, and fails if no node gives that statement. While the network seems
+     * to be in version 1, it fails without a current answer too.
      */
     public static Optional<StatementLine> paymentOf(Operation.PayRequest request, long payer, LedgerClient client) {
         if (ClaimCode.in(request.madeSecond()).isPresent()
@@ -35,6 +36,10 @@ public final class Version1Forms {
         Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
         if (isAfterVersion1(request, client.verifier().lineage().orElseThrow())) {
             return Optional.empty();
+        }
+        if (isInVersion1(client.verifier())) {
+            // On an old answer, a node could hide the move and all that has been paid since.
+            present = client.read(new Query.OfAccount(payer)).join();
         }
         long fromSecond = Math.clamp(
                 request.madeSecond() - SLACK_SECONDS, 0, present.block().timeMillis() / 1000);
@@ -61,7 +66,8 @@ public final class Version1Forms {
             return operation;
         }
         return switch (operation) {
-            case Operation.PayRequest request -> request.transfer();
+            case Operation.PayRequest request
+            when ClaimCode.in(request.madeSecond()).isEmpty() -> request.transfer();
             case Operation.Collect rent ->
                 new Operation.Collect(rent.payer(), rent.name(), rent.recipient(), rent.amount());
             case Operation.OfferAccount offer when offer.account().isEmpty() -> new Operation.Enrol(offer.newKey());
