@@ -2,6 +2,8 @@
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
+import { FolderStore } from "../src/folder-store.ts";
+import { type Operation, Outbox, queries } from "../src/index.ts";
 import { type Network, test } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 
@@ -85,4 +87,39 @@ test("an open page and a closed one both say which payments a rescue has undone,
   await expect(alice.statement).toHaveText([/−700/, /−5/]);
   await expect(alice.balance).toHaveText("295 credits");
   await expect(alice.page.getByText("rescue")).toBeHidden();
+});
+
+test("an outbox sends a lost action again only if all that it names is older than the rescue", async ({ network }) => {
+  test.slow();
+  const backup = join(network.folder, "backup");
+  await network.settle();
+  await network.skipDays(0, () => cpSync(join(dataOf(network, 0), "ledger"), backup, { recursive: true }));
+  const inAMonth = new Date(Date.now() + 30 * 86_400_000).toISOString().slice(0, 16);
+  const store = new FolderStore(join(network.folder, "outbox"));
+  const make = async (name: string) => {
+    await network.commons("key", "new", name);
+    await network.commons("enrol", name, "--as", "steward");
+    await network.commons("space", "post", "0", `Welcome, ${name}`, "--as", "bob");
+    await network.commons("poll", "open", "0", `${name}?`, "--quorum", "1", "--until", inAMonth, "--as", "bob");
+    return network.member(name).account;
+  };
+  const newcomer = await make("dana");
+  const lost: Operation[] = [
+    { kind: "transfer", recipient: newcomer, amount: 200n, reference: undefined },
+    { kind: "erase", post: 0n, proof: undefined },
+    { kind: "castBallot", space: 0n, poll: 1n, roll: 0n, choices: [0n] },
+    { kind: "transfer", recipient: 2n, amount: 7n, reference: undefined },
+  ];
+  const before = new Outbox(network.member("bob"), store);
+  for (const operation of lost) await before.act(operation);
+
+  await network.skipDays(0, () => rescueFrom(backup, network));
+  expect(await make("erin")).toBe(newcomer);
+  const bob = network.member("bob");
+  await bob.client.readAs(bob.account, bob.key).read(queries.governance());
+  const errands = await new Outbox(bob, store).resumeGivenUp();
+
+  expect(errands.map(({ fate }) => fate.kind)).toEqual(["withheld", "withheld", "withheld", "receipted"]);
+  expect(await network.commons("balance", "erin")).toContain("has 0 credits");
+  expect(await network.commons("space", "read", "0")).toContain("Welcome, erin");
 });

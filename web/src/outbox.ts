@@ -2,6 +2,7 @@
 import { Action, actionId, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
+import { namesOnlyOlderThings } from "./numbered.ts";
 import { paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
@@ -23,12 +24,13 @@ export interface OutboxStore extends Notes {
 
 /**
  * A receipt's verdict says whether the rules allowed the action. One that has `expired` or was `displaced` never happened and never
- * will. `already-used`: its number is used, and no node would say by which action.
+ * will. `already-used`: its number is used, and no node would say by which action. `withheld`: a rescue has undone it, and it was not
+ * sent again, because a number in it may now be that of another account, space, post or poll.
  */
 export type Delivery =
   | { readonly kind: "waiting"; readonly setback?: Setback }
   | { readonly kind: "receipted"; readonly entry: Entry }
-  | { readonly kind: ActionClosed["how"] | "displaced" };
+  | { readonly kind: ActionClosed["how"] | "displaced" | "withheld" };
 
 export interface Errand {
   readonly id: string;
@@ -118,7 +120,7 @@ export class Outbox {
     return Promise.all(this.stored().map((action) => this.#deliver(action)));
   }
 
-  /** Sends again, in their order, the newest actions whose receipts a rescue has given up. Most will have expired. */
+  /** Sends again, in their order, the newest actions whose receipts a rescue has given up. Most will have expired, and some are withheld. */
   async resumeGivenUp(): Promise<Errand[]> {
     const deliveries: Promise<Errand>[] = [];
     for (const { action, receipt } of await this.#receipts.givenUp()) {
@@ -228,6 +230,8 @@ export class Outbox {
       if (!equal(Operation.encode(meant), Operation.encode(operation))) continue;
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
+      // The member now asks for it with the numbers that hold today.
+      if (fate === "withheld") this.#deliveries.delete(idOf(action));
       this.#deliver(action);
       throw new AlreadyWaiting(action);
     }
@@ -258,6 +262,7 @@ export class Outbox {
       show({ kind: "waiting" });
     }
     await turn;
+    if (errand.givenUp && (await this.#mayHitAnother(errand.action))) return show({ kind: "withheld" });
     const fate = await this.#finalFate(errand.action, (setback) => {
       this.options.onSetback?.(setback);
       show({ kind: "waiting", setback });
@@ -269,6 +274,14 @@ export class Outbox {
     // If it stays, the next run gets the same receipt again.
     if (filing.status === "fulfilled") await this.store.remove(errand.id).catch(() => {});
     return settled;
+  }
+
+  async #mayHitAnother(lost: Action): Promise<boolean> {
+    const { client } = this.member;
+    const untilAnswered = { patienceMillis: Infinity, signal: this.options.signal };
+    const isSafe = await namesOnlyOlderThings(client, lost.operation, untilAnswered).catch(() => false);
+    if (isSafe) return false;
+    return ((await fateOf(client, lost, untilAnswered).catch(() => undefined))?.kind ?? "open") === "open";
   }
 
   /** An action that was stored long ago may have been applied, though no node has its receipt at hand any more. */

@@ -2,6 +2,8 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.config.Address;
@@ -85,6 +87,45 @@ class FolderAfterARescueTest {
                     .contains("has 257 credits");
             assertThat(network.succeeds("balance alice")).contains("has 257 credits");
         }
+    }
+
+    @Test
+    void aKeyWhoseEnrolmentIsLostStandsForNoStrangerWhoGetsItsNumber(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder)) {
+            Stream.of("early", "later", "dana").forEach(name -> network.succeeds("key new " + name));
+            network.succeeds("enrol early --as steward");
+            network.succeeds(
+                    "key rotate later --as early --node " + network.config().api());
+            network.stopFirst();
+            network.succeeds("enrol dana --as steward");
+            network.succeeds("pay dana 200 --as alice");
+            String number = AccountName.of(new Wallet(folder.resolve("net")).account("dana"));
+            rescueFromTheFirstDisk(network);
+            enrolAStrangerFromAnotherFolder(folder);
+
+            assertThat(network.fails("pay dana 200 --as alice"))
+                    .contains("dana is not one of " + number, "nothing was done");
+            assertThat(network.fails("pay dana 35 --as alice")).contains("no account yet");
+            network.succeeds("enrol dana --as steward");
+            network.succeeds("pay dana 200 --as alice");
+            network.succeeds("pay early 5 --as alice");
+
+            assertThat(network.succeeds("balance " + number)).contains("has 0 credits");
+            assertThat(network.succeeds("balance dana")).contains("has 200 credits");
+            assertThat(network.succeeds("balance later")).contains("has 5 credits");
+        }
+    }
+
+    private static void enrolAStrangerFromAnotherFolder(Path folder) throws IOException {
+        Files.createDirectories(folder.resolve("other/keys"));
+        for (String file : List.of("client.conf", "keys/steward.key")) {
+            Files.copy(
+                    folder.resolve("net").resolve(file), folder.resolve("other").resolve(file));
+        }
+        new Terminal(folder)
+                .succeeds(
+                        "other",
+                        "enrol " + NewKey.forEnrolment(SigningKey.generate()).code() + " --as steward");
     }
 
     /** In another end of the first epoch. Gives the hash of the true one. */

@@ -67,6 +67,7 @@ public final class Outbox {
 
     private final LedgerClient client;
     private final OutboxFolder folder;
+    private final Runnable afterReading;
     private volatile Progress kept;
     private volatile @Nullable RentByHand paidByHand;
 
@@ -75,6 +76,12 @@ public final class Outbox {
 
     /** The client's reads will not go back behind what this folder has seen. */
     public Outbox(LedgerClient client, Path path) throws IOException {
+        this(client, path, () -> {});
+    }
+
+    /** @param afterReading runs once an answer has told of any rescue, before anything is signed or sent again. It may throw */
+    public Outbox(LedgerClient client, Path path, Runnable afterReading) throws IOException {
+        this.afterReading = afterReading;
         this.client = client;
         this.folder = new OutboxFolder(path, client.verifier().network());
         folder.resume(client);
@@ -110,6 +117,7 @@ public final class Outbox {
     /** Gives the first of them. Another program may have signed with the ledger's next number, and not have its receipt yet. */
     public long reserveNumbers(long account, SigningKey key, int count) throws IOException {
         long free = client.member(account, key).join().nextNumber();
+        afterReading.run();
         return folder.reserveNumbers(account, free, count);
     }
 
@@ -242,6 +250,7 @@ public final class Outbox {
         if (folder.lastDone(intent.account(), intent.operation()).isPresent()) {
             // Any answer tells of the rescues that there have been since.
             client.readNewest(new Query.OfAccount(intent.account())).join();
+            afterReading.run();
             reopenIfGivenUp(intent.account(), intent.operation());
         }
         return folder.pending(earlier -> intent.isMetBy(earlier, folder));

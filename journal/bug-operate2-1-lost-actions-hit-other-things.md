@@ -1,0 +1,28 @@
+# operate2-1: after a rescue, resent actions erased another post, voted in another poll and paid another member
+
+Found by a tester of the operators' tools, on four real nodes.
+
+**How it showed.** In blocks that a rescue gave up, a moderator had erased post 0, voted in poll 1 and paid a newcomer. After the rescue, other people's post, poll and account got those numbers. Within the actions' five
+minutes of life, `Outbox.resumeGivenUp` sent them again, as the page does by itself, and all three were done.
+
+**Cause.** Actions name things by counters, which a rescue winds back, and a signature holds in every history of the network.
+
+**Fix.** The outbox resends a lost action only if all that it names is proved to be older than the restart. Each thing that was made since has taken a position, so a number is old if it is below the present count less
+the positions since the restart. The founding accounts are old too: the operators' come after them. Any other action that could still be applied is `withheld`, and the page says why. It is sent if the member asks for it
+again. The Java outbox never resends by itself. This needs nothing of the ledger, so it holds in version 2 as well.
+
+**What was considered in the ledger, and why it was not built.**
+
+| Option | Why not |
+|---|---|
+| A restart skips the counters ahead | Nobody knows how far the lost blocks went, so no skip is sure. The tables are dense, and each skipped account or post would be a record for ever |
+| The signature names the branch | Whether a signature holds must follow from the action's bytes, since a node is convicted for carrying one that does not. No program that exists could act after a rescue |
+| A restart retires every account's numbers | The ledger could no longer say which were used, so no outbox could prove that a payment was lost, and safe to repeat |
+| A restart sets the ledger's time ahead of all expiries | Every client would doubt its clock for twenty minutes, and actions without an expiry would stay valid |
+
+**Still open.** Whoever holds the bytes of a lost action can send them until it expires, and the ledger then applies it to whatever has that number. That takes a rescue that ends within the action's life, or an action
+without an expiry. `RenumberedTest` shows it, and is expected to fail.
+
+**Test.** `web/browser/rescue.test.ts`, "an outbox sends a lost action again only if all that it names is older than the rescue", on real nodes.
+
+**Cost.** In a busy network the bound soon proves little beyond the founding accounts, so members repeat more of their lost actions by hand. Nearly all have expired by then anyway.
