@@ -23,9 +23,9 @@ export async function installLater(federation) {
   return version;
 }
 
-export async function trouble(scene) {
+export async function trouble(scene, install = installLater) {
   const { machines, archive, federation, recorder, random, seconds, isControl } = scene;
-  const version = await installLater(federation);
+  const version = await install(federation);
   await archive.kill().then(() => archive.start());
   for (const machine of machines) await machine.restartWith([]).then(() => allServe(scene));
   const [absent, ...others] = random.shuffled(machines);

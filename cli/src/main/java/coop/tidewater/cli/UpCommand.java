@@ -2,19 +2,24 @@ package coop.tidewater.cli;
 
 import coop.tidewater.cli.demo.DemoNetwork;
 import coop.tidewater.cli.demo.LocalMove;
+import coop.tidewater.cli.demo.LocalUpgrade;
 import coop.tidewater.cli.demo.NodeProcesses;
 import coop.tidewater.cli.demo.Ports;
 import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.Patience;
 import coop.tidewater.node.archive.RunningArchive;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +40,7 @@ final class UpCommand implements Task {
     private static final int MIN_NODES = 2;
 
     private static final int MAX_NODES = 100;
+    private static final Duration UPGRADE_TIMEOUT = Duration.ofMinutes(1);
 
     @Mixin
     private Home home;
@@ -83,6 +89,10 @@ final class UpCommand implements Task {
             home.say((existing.isPresent() ? "Resuming" : "Starting") + " " + folders.size() + " nodes in "
                     + home.wallet().path() + " ...");
             processes.awaitServing(home.wallet().network());
+            if (existing.filter(genesis -> genesis.roster().version() < Version.newest())
+                    .isPresent()) {
+                upgrade();
+            }
             Optional<RunningArchive> archive = startArchive(demo);
             try {
                 welcome(processes, archive.map(_ -> demo.archiveFolder()));
@@ -90,6 +100,20 @@ final class UpCommand implements Task {
             } finally {
                 archive.ifPresent(RunningArchive::close);
             }
+        }
+    }
+
+    /** The network works in its old version too, and the next start tries again. */
+    private void upgrade() throws IOException {
+        try (var session =
+                new Session(home, home.wallet().network(), Patience.STANDARD.givingUpAfter(UPGRADE_TIMEOUT), true)) {
+            var upgrade = new LocalUpgrade(home.wallet(), session);
+            if (upgrade.isDue()) {
+                home.say("Upgrading the network to version " + Version.newest() + " ...");
+                upgrade.carryOut();
+            }
+        } catch (CommandException | SetupException | CompletionException e) {
+            home.warn("the network was not upgraded, see 'commons roster upgrade': " + Words.explain(e));
         }
     }
 

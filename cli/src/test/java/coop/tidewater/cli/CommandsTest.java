@@ -6,8 +6,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,29 +34,7 @@ class CommandsTest {
     }
 
     private Process up(int port) throws IOException {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process up = new ProcessBuilder(
-                        java,
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Commons.class.getName(),
-                        "up",
-                        "--port=" + port,
-                        "--dir=" + folder.resolve("net"))
-                .redirectErrorStream(true)
-                .start();
-        var said = new ArrayList<String>();
-        assertThat(up.inputReader().lines().peek(said::add).anyMatch(line -> line.startsWith("Ctrl-C")))
-                .as("%s", said)
-                .isTrue();
-        return up;
-    }
-
-    private static void stop(Process up) throws InterruptedException {
-        List<ProcessHandle> nodes = up.children().toList();
-        up.destroy();
-        up.waitFor();
-        nodes.forEach(node -> node.onExit().join());
+        return UpProcess.start(folder.resolve("net"), port);
     }
 
     @Test
@@ -71,7 +47,7 @@ class CommandsTest {
             keysAndSpaces();
             sanctions();
         } finally {
-            stop(up);
+            UpProcess.stop(up);
         }
         assertThat(succeeds("verify @paid")).contains("Valid. Position 1: 0-98 pays 25 credits to 1-95: done.");
         assertThat(fails("balance bob --timeout 1")).contains("cannot be reached");
@@ -82,7 +58,7 @@ class CommandsTest {
             succeeds("pay bob 1 --as alice");
             assertThat(succeeds("balance bob")).contains("1,036 credits");
         } finally {
-            stop(up);
+            UpProcess.stop(up);
         }
     }
 

@@ -17,28 +17,22 @@ import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
-import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
-import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
-import org.tukaani.xz.XZInputStream;
 
 /** The folder of {@code commons up}, as the real version 1 left it. migrate/fixtures/README.md says what is in it. */
 record Version1Folder(Path path) {
     static final int NODES = 4;
 
-    private static final SortedMap<String, byte[]> ENTRIES = entriesOf(Path.of("../migrate/fixtures/version-1.tar.xz"));
+    private static final PackedFolders FIXTURES = new PackedFolders("version-1.tar.xz");
 
     enum Moment {
         FOUNDED,
@@ -55,29 +49,7 @@ record Version1Folder(Path path) {
     }
 
     static Version1Folder unpack(Moment moment, Path into) throws IOException {
-        String prefix = "./" + moment.name().toLowerCase(Locale.ROOT).replace('_', '-') + "/";
-        for (Map.Entry<String, byte[]> entry :
-                ENTRIES.subMap(prefix, prefix + Character.MAX_VALUE).entrySet()) {
-            Path file = into.resolve(entry.getKey().substring(prefix.length()));
-            if (entry.getKey().endsWith("/")) {
-                Files.createDirectories(file);
-            } else {
-                Files.write(file, entry.getValue());
-            }
-        }
-        return new Version1Folder(into);
-    }
-
-    private static SortedMap<String, byte[]> entriesOf(Path fixtures) {
-        var entries = new TreeMap<String, byte[]>();
-        try (var tar = new TarArchiveInputStream(new XZInputStream(Files.newInputStream(fixtures)))) {
-            for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
-                entries.put(entry.getName(), tar.readAllBytes());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return entries;
+        return new Version1Folder(FIXTURES.unpack(moment, into));
     }
 
     Wallet wallet() {

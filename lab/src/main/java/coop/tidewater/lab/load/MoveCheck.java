@@ -140,7 +140,7 @@ public final class MoveCheck {
             }
         }
         System.out.println(
-                old.size() + " receipts of version 1 and " + (done.size() - old.size()) + " of version 2 are kept");
+                old.size() + " receipts of version 1 and " + (done.size() - old.size()) + " of later ones are kept");
     }
 
     /** The action is sent again too, which its account would show if it were done twice. */
