@@ -1,16 +1,17 @@
 /** Following what is ordered, as it happens or from any position (PROTOCOL.md, section 9). Every entry is verified. */
 
 import { Outcome } from "./actions.ts";
-import { CertifiedHeader, type Header } from "./blocks.ts";
+import { CertifiedHeader, Header } from "./blocks.ts";
 import { type Client, MAX_AGE_MILLIS } from "./client.ts";
 import { hash, Path } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
 import type { NodeLink } from "./node.ts";
 import { queries } from "./queries.ts";
-import { type AnyEntry, entryOf, movementsOf } from "./receipts.ts";
+import { type AnyEntry, entryOf, isRestart, movementsOf } from "./receipts.ts";
+import { Seen } from "./seen.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
-import { decode, equal, fromHex, record, varint, whole } from "./wire.ts";
+import { decode, equal, fromHex, list, record, varint, whole } from "./wire.ts";
 
 /** A feed that brings nothing recent for this long moves to another node, in case this one is keeping actions back. */
 const QUIET_FEED_MILLIS = 20_000;
@@ -21,6 +22,16 @@ const MAX_FILTER_CHARACTERS = 3_900;
 /** An entry's path, without the hashes at its end that the entry before had too. */
 export const ShortPath = record({ outcome: Outcome, own: Path, shared: varint });
 
+/** A position, and the restarts of the history that it is in. Java's `FeedCursor` has the same bytes. */
+const Cursor = record({ position: varint, restarts: list(Header) });
+
+/** Where a later feed can go on after that entry, even if a rescue gives it up meanwhile. Store it with what you make of the entry. */
+export function cursorAfter({ verifier }: Client, { receipt }: AnyEntry): Uint8Array {
+  const { header } = receipt.block;
+  const earlier = verifier.restartsFrom(0n).filter(({ epoch }) => epoch < header.epoch);
+  return Cursor.encode({ position: receipt.inclusion.position, restarts: [...earlier, header].filter(isRestart) });
+}
+
 export interface Following extends Omit<Trying, "patienceMillis"> {
   /** With either of these, only what is about one of them. That none of it is left out is then only the node's word. */
   readonly accounts?: readonly bigint[];
@@ -30,18 +41,27 @@ export interface Following extends Omit<Trying, "patienceMillis"> {
 /**
  * The actions, payments and rulings after a position, in order, each once, through any number of failing nodes, until stopped.
  * If a rescue gives up entries that it has brought, it goes back: an entry then replaces all from its own position on.
+ * It starts after a cursor, or after a position in the history that the client has last seen.
  */
-export async function* feed(client: Client, after: bigint, following: Following = {}): AsyncGenerator<AnyEntry> {
+export async function* feed(
+  client: Client,
+  start: bigint | Uint8Array,
+  following: Following = {},
+): AsyncGenerator<AnyEntry> {
   const { signal, onSetback } = following;
   const accounts = (following.accounts ?? []).map((each) => whole(each, "an account"));
   const spaces = (following.spaces ?? []).map((each) => whole(each, "a space"));
-  after = whole(after, "a position");
+  const cursor = start instanceof Uint8Array ? decode(Cursor, start) : undefined;
+  let after = cursor?.position ?? whole(start as bigint, "a position");
   const filter = [...accounts.map((each) => `&account=${each}`), ...spaces.map((each) => `&space=${each}`)].join("");
   if (filter.length > MAX_FILTER_CHARACTERS) {
     throw new RangeError("a feed can follow only about 200 accounts and spaces; use several, or one without a filter");
   }
-  // As of the last entry.
-  let restarts: Header[] | undefined;
+  const { marks } = decode(Seen, client.bookmark());
+  const restartsAtStart = () =>
+    client.verifier.restartsFrom(0n).filter(({ epoch }) => marks.every(({ branch }) => epoch < branch.number));
+  // Those of the history that `after` is in, once a node has told of its epochs.
+  let restarts: readonly Header[] | undefined = cursor?.restarts;
   let wasFruitless = false;
   while (!signal?.aborted) {
     const link = client.nodes.current;
@@ -52,11 +72,22 @@ export async function* feed(client: Client, after: bigint, following: Following 
     let quiet = setTimeout(stop, QUIET_FEED_MILLIS);
     signal?.addEventListener("abort", stop);
     try {
-      if (restarts && wasFruitless) await events.learnEpochs().catch(() => {});
+      // A cursor's restarts can be held only against a client that knows its own.
+      if (restarts && client.verifier.knownRosters === 0) await events.learnEpochs();
+      else if (
+        wasFruitless &&
+        (await events.learnEpochs().then(
+          () => true,
+          () => false,
+        ))
+      )
+        restarts ??= restartsAtStart();
       wasFruitless = true;
       if (restarts) [after, restarts] = [keptOf(after, restarts, client), client.verifier.restartsFrom(0n)];
       for await (const entry of events.entries(`/v1/feed?after=${after}${filter}`)) {
-        if (restarts && keptOf(after, restarts, client) < after) break;
+        restarts ??= restartsAtStart();
+        if (keptOf(after, restarts, client) < after) break;
+        if (!entry) continue;
         const { position } = entry.receipt.inclusion;
         prove(filter ? position > after : position === after + 1n, "position", "the feed skips or repeats an action");
         prove(!filter || isAbout(entry, accounts, spaces), "action", "the feed holds what was not asked for");
@@ -115,12 +146,14 @@ class Events {
     private readonly signal: AbortSignal,
   ) {}
 
-  async *entries(url: string): AsyncGenerator<AnyEntry> {
+  /** The start of a block comes as nothing. */
+  async *entries(url: string): AsyncGenerator<AnyEntry | undefined> {
     let path: readonly Uint8Array[] = [];
     for await (const data of this.link.events(url, this.signal)) {
       const json = JSON.parse(data);
       if (json.proof) {
         await this.#begin(decode(CertifiedHeader, fromHex(json.proof)));
+        yield undefined;
         continue;
       }
       prove(this.#block, "reply", "an entry comes before any block");

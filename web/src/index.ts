@@ -51,7 +51,7 @@ export type { Found } from "./discovery.ts";
 export { collectionOfDue, type Due, Dues, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";
 export { invitationsAsCsv, statementAsCsv, statementAsOfx } from "./export.ts";
 export { pause, type Trying } from "./failover.ts";
-export { type Following, feed } from "./feed.ts";
+export { cursorAfter, type Following, feed } from "./feed.ts";
 export { type AccessChange, type Forecast, forecast, forecastFrom } from "./forecast.ts";
 export { changeOf, type Line, LinePage, pageOf, walkPage } from "./lines.ts";
 export {

@@ -12,7 +12,7 @@ import { blockHash, CertifiedHeader, type EpochChange, type Header, rosterHash }
 import { hash, labelledHash } from "../src/crypto.ts";
 import { ShortPath } from "../src/feed.ts";
 import { Frame, TaggedRequest } from "../src/frames.ts";
-import { Client, feed, fromHex, queries, toHex, Verifier } from "../src/index.ts";
+import { Client, cursorAfter, feed, fromHex, queries, toHex, Verifier } from "../src/index.ts";
 import { isRestart, Ruling } from "../src/receipts.ts";
 import { concat, decode } from "../src/wire.ts";
 import { editOf, Federation, rosterOf, TIME, tree, upTo } from "./federation.ts";
@@ -58,7 +58,7 @@ async function history(change: EpochChange | undefined, position: bigint, millis
   const feeds: bigint[] = [];
   const server = createServer(async (asked, response) => {
     if (asked.method === "GET") {
-      feeds.push(BigInt(String(asked.url?.split("=")[1])));
+      feeds.push(BigInt(String(asked.url?.split(/[=&]/)[1])));
       response.end(change ? "" : FEED);
       return;
     }
@@ -181,6 +181,48 @@ test("a feed goes back to before the restart", async () => {
   await rest;
 
   assert.deepEqual(rescued.feeds.slice(0, 2), [9_999n, 100n]);
+});
+
+/** The position from which a feed of the rescued history asks, once it has had time to hear of the restart. */
+async function settledStart(entriesOf: (signal: AbortSignal) => AsyncGenerator<unknown>, feeds: readonly bigint[]) {
+  const stop = new AbortController();
+  const next = entriesOf(stop.signal).next();
+  while (feeds.length < 2) await Promise.race([next, setTimeout(20)]);
+  stop.abort();
+  await next;
+  return feeds[1];
+}
+
+test("so does one that had brought nothing yet", async () => {
+  const [lost, rescued] = [await history(undefined, 10_000n, 1n), await history(restart(1), 120n, 2n)];
+  const client = await clientOf(rescued, await havingRead(lost));
+
+  const start = await settledStart((signal) => feed(client, 10_000n, { signal, accounts: [7n] }), rescued.feeds);
+
+  assert.equal(start, 100n);
+});
+
+test("and one that a new program takes up, from a position and a bookmark, or from a cursor", async () => {
+  const earlier = await clientOf(await history(undefined, 10_000n, 1n));
+  const entries = feed(earlier, 9_998n);
+  const cursor = cursorAfter(earlier, (await entries.next()).value);
+  await entries.return(undefined);
+
+  for (const after of [9_999n, cursor]) {
+    const rescued = await history(restart(1), 120n, 2n);
+    const client = await (after === cursor ? havingRead(rescued) : clientOf(rescued, earlier, { recalls: false }));
+
+    assert.equal(await settledStart((signal) => feed(client, after, { signal }), rescued.feeds), 100n);
+  }
+});
+
+test("but not one that began after the rescue", async () => {
+  for (const hasRead of [true, false]) {
+    const rescued = await history(restart(1), 120n, 2n);
+    const client = await clientOf(rescued, hasRead ? await havingRead(rescued) : undefined, { recalls: false });
+
+    assert.equal(await settledStart((signal) => feed(client, 115n, { signal }), rescued.feeds), 115n);
+  }
 });
 
 test("a restart is not believed once its epoch has another end, though it lies below that", async () => {
