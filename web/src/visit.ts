@@ -85,11 +85,12 @@ export class Visit {
       } catch (error) {
         if (!(error instanceof Setback && ASKING_FOR_A_PASS.includes(error.reason))) throw error;
         this.wasAsked ||= error.reason === "no-pass";
-        if (reader && error.reason === "no-pass") {
-          if (knowsTheTime) throw error;
+        // A node does not say why it has held back the proof that an action is closed.
+        if (reader && error.reason !== "forbidden" && !knowsTheTime) {
           this.#blockTime = await provedTime();
           knowsTheTime = true;
         } else {
+          if (reader && error.reason === "no-pass") throw error;
           reader = untried.shift();
           if (!reader) throw error;
         }

@@ -155,7 +155,7 @@ public final class NodeClient implements AutoCloseable {
     }
 
     private boolean triesAgain(Call<?> call, Problem problem) {
-        if (Visit.isPassAtFault(call, problem) && !call.knowsTheTime()) {
+        if (Visit.mayPassHaveExpired(call, problem) && !call.knowsTheTime()) {
             // This device's clock may be behind the ledger's.
             read(new Query.OfCard(0), 0).whenComplete((_, _) -> start(call.knowingTheTime()));
             return true;

@@ -52,7 +52,14 @@ public final class Visit {
         return withNextKey(call);
     }
 
-    static boolean isPassAtFault(Call<?> call, Problem problem) {
+    /** A node does not say why it has held back the proof that an action is closed. */
+    static boolean mayPassHaveExpired(Call<?> call, Problem problem) {
+        return ASKING_FOR_A_PASS.contains(problem.code())
+                && problem.code() != Code.FORBIDDEN
+                && !call.readers().isEmpty();
+    }
+
+    private static boolean isPassAtFault(Call<?> call, Problem problem) {
         return problem.code() == Code.NO_PASS && !call.readers().isEmpty();
     }
 
