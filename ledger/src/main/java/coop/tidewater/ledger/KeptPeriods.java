@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Tells which periods a ledger still has anything of. Blocks, lines and pages are each dropped from the oldest on, and snapshots leave gaps. */
 record KeptPeriods(Storage storage, long firstPage, Periods periods) {
@@ -19,6 +20,14 @@ record KeptPeriods(Storage storage, long firstPage, Periods periods) {
                         startOfFirst(wanted, Period.Span::linesAfter, this::withLinesAbove)),
                 startOfFirst(
                         wanted, span -> span.after().pages(), page -> periods.withPage(Math.max(page, firstPage))));
+    }
+
+    /** It has nothing of the periods before this one. */
+    long first() {
+        return Stream.of(withBlockAbove(0), withLinesAbove(0), periods.withPage(firstPage))
+                .flatMapToLong(OptionalLong::stream)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** @param firstKept from such a start on */

@@ -89,12 +89,18 @@ public final class LedgerView implements SealingView {
 
     @Override
     public boolean keepWhole(BitSet periods, Reach released) {
-        Reach allowed = periods.isEmpty()
-                ? released
-                : released.min(
-                        new KeptPeriods(ledger.vault(), state().posts().firstKeptPage(), periods()).before(periods));
+        Reach allowed = periods.isEmpty() ? released : released.min(kept().before(periods));
         ledger.vault().pruner().allow(allowed);
         return !allowed.equals(released);
+    }
+
+    /** It has no whole copy of anything in the periods before this one. */
+    public long firstKeptPeriod() {
+        return kept().first();
+    }
+
+    private KeptPeriods kept() {
+        return new KeptPeriods(ledger.vault(), state().posts().firstKeptPage(), periods());
     }
 
     /** Drops what it may at once, and not at the next checkpoint. The ledger is then to be closed. */

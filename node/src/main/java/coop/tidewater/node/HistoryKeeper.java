@@ -26,6 +26,7 @@ import coop.tidewater.replica.history.Reconciler;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -50,6 +51,7 @@ final class HistoryKeeper implements HistoryEffects {
     private final Reconciler reconciler;
     private final Clock clock;
     private final CodingPace pace;
+    private long tickBeganMillis;
     private volatile long tickMillis;
     private volatile HistoryHealth health = HistoryHealth.UNKNOWN;
 
@@ -97,21 +99,27 @@ final class HistoryKeeper implements HistoryEffects {
 
     private void tickIfDue(Replica replica) {
         if (clock.nowMillis() < tickMillis) {
+            if (tickMillis == Long.MAX_VALUE
+                    && clock.nowMillis() - tickBeganMillis > Lifecycle.STALLED_AFTER.toMillis()) {
+                replica.awaitsShards(Optional.of("its folder of shards to answer"));
+            }
             return;
         }
+        tickBeganMillis = clock.nowMillis();
         tickMillis = Long.MAX_VALUE;
         boolean isCurrent = replica.isCurrent();
         boolean isFillingIn = replica.isFillingIn();
         own.execute(() -> {
+            HistoryHealth now = HistoryHealth.UNKNOWN;
             try {
                 reconciler.putOffCoding(isCurrent && mayCodingWait());
-                HistoryHealth now = reconciler.tick(isCurrent, isFillingIn);
+                now = reconciler.tick(isCurrent, isFillingIn);
                 if (!health.failingSeats().containsAll(now.failingSeats())) {
                     LOG.log(INFO, "the seats " + now.failingSeats() + " do not give their shards of history just now");
                 }
-                health = now;
-                loop.post(core -> core.awaitsShards(now.awaited()));
             } finally {
+                health = now;
+                loop.post(core -> core.awaitsShards(health.awaited()));
                 tickMillis = clock.nowMillis() + Reconciler.TICK_MILLIS;
             }
         });
@@ -140,7 +148,17 @@ final class HistoryKeeper implements HistoryEffects {
         if (question instanceof ShardQuestion.Rebuilt wanted) {
             own.execute(() -> reconciler.rebuild(wanted).thenAccept(send));
         } else {
-            server.execute(() -> send.accept(reconciler.answerFromShelf(question)));
+            server.execute(() -> answerAlways(() -> reconciler.answerFromShelf(question), send));
+        }
+    }
+
+    /** A question takes up a turn of its lane until it is answered, so one that fails is answered with no bytes. */
+    static void answerAlways(Supplier<byte[]> answer, Consumer<byte[]> send) {
+        byte[] bytes = new byte[0];
+        try {
+            bytes = answer.get();
+        } finally {
+            send.accept(bytes);
         }
     }
 

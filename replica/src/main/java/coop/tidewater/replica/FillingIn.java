@@ -44,13 +44,13 @@ final class FillingIn {
             lines.tick();
         }
         // It stays back while it keeps up, though the texts of a block that it had to fetch come a moment later.
-        isBack = isCurrent && (isBack || (arrears.isNone() && shardsAwaited.isEmpty()));
+        isBack = isCurrent && shardsAwaited.isEmpty() && (isBack || arrears.isNone());
     }
 
     /** @param amounts of the chunks that are being fetched */
     Optional<String> waitingFor(String amounts) {
         return arrears.lacksPosts()
                 ? Optional.of("older posts" + amounts)
-                : gaps.waitingFor().or(lines::waitingFor).or(() -> shardsAwaited.filter(_ -> !isBack));
+                : gaps.waitingFor().or(lines::waitingFor).or(() -> shardsAwaited);
     }
 }

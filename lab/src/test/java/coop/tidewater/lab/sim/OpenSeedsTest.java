@@ -11,19 +11,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 class OpenSeedsTest {
     @Test
-    @ExpectedToFail(value = "882: the network stays stalled", withExceptions = AssertionError.class)
     void seed3004557AnHonestNodeRestartsBesideThreeForkers() {
         passes(3_004_557);
     }
 
     @Test
-    @ExpectedToFail(value = "882: a motion is not enacted", withExceptions = AssertionError.class)
     void seed3008689TheOperatorsGetTheirMotionsThrough() {
         passes(3_008_689);
     }
 
     @Test
-    @ExpectedToFail(value = "882: a node does not get its shards", withExceptions = AssertionError.class)
     void seed3008818EveryNodeGetsItsShards() {
         passes(3_008_818);
     }

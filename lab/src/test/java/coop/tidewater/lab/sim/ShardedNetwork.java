@@ -90,6 +90,9 @@ final class ShardedNetwork {
         /** It says that it holds its shards, and forges every answer. */
         boolean lies;
 
+        /** What the answer to each of its questions waits for. */
+        Function<ShardQuestion, CompletableFuture<?>> delay = _ -> CompletableFuture.completedFuture(true);
+
         long bytesFetched;
 
         Peer(Seat seat, MemoryStore store) {
@@ -153,7 +156,8 @@ final class ShardedNetwork {
         public Seats seats() {
             return new DirectSeats((id, question) -> Optional.ofNullable(peers.get(id))
                     .filter(other -> !other.isSilent)
-                    .map(other -> other.answer(question).whenComplete((bytes, _) -> bytesFetched += bytes.length)));
+                    .map(other -> other.answer(question).whenComplete((bytes, _) -> bytesFetched += bytes.length))
+                    .map(answer -> delay.apply(question).thenCompose(_ -> answer)));
         }
 
         private CompletableFuture<byte[]> answer(ShardQuestion question) {
@@ -203,6 +207,8 @@ final class ShardedNetwork {
     ArchiveSource archives = ArchiveSource.NONE;
     long nowMillis = 1;
     boolean dropsHolds;
+    /** As after most clocks have been ahead. */
+    boolean isTimeStill;
     /** For each seat from its next start. */
     long historyBytes;
 
@@ -369,7 +375,8 @@ final class ShardedNetwork {
         var event =
                 new CheckedEvent(Hash.ZERO, epoch, 0, actions, List.of(), dropsHolds ? List.of() : List.copyOf(said));
         said.clear();
-        extend(ledger -> ledger.apply(epoch, ledger.applied().nextRound(), clock.wallMillis(), List.of(event))
+        long timeMillis = isTimeStill ? ledger().applied().timeMillis() : clock.wallMillis();
+        extend(ledger -> ledger.apply(epoch, ledger.applied().nextRound(), timeMillis, List.of(event))
                 .orElseThrow());
         peers.values().stream()
                 .filter(peer -> !peer.isSilent)

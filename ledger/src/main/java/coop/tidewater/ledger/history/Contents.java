@@ -7,6 +7,7 @@ import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,13 @@ public record Contents(long period, Period.Span span, List<Section> sections, Ra
 
     public ShardPlacement placement() {
         return sections.getFirst().placement();
+    }
+
+    /** The names of all its parts. */
+    public List<Hash> parts() {
+        return sections.stream()
+                .flatMap(section -> IntStream.range(0, section.parts()).mapToObj(section::nameOf))
+                .toList();
     }
 
     /** It hashes all of it. */

@@ -21,6 +21,6 @@ public interface Seats {
     CompletableFuture<StripeReader> gather(
             StripeReader reader, ShardQuestion.Cells question, List<Integer> owners, Urgency urgency);
 
-    /** Asks one of those seats, and takes it off the list. The answer has no bytes if that seat gives none. */
+    /** Gives an answer of one of those seats, which may have no bytes. A seat that has answered is taken off the list, and a silent one stays on it. */
     CompletableFuture<byte[]> askOneOf(List<Integer> unasked, ShardQuestion question, Urgency urgency);
 }

@@ -33,10 +33,14 @@ public final class ShardShelf {
     public static final int PERIODS_PER_FOLDER = 256;
 
     private static final Pattern HEAD = Pattern.compile("\\d+/(\\d{1,18})-head-(\\p{XDigit}{64})");
+    private static final Pattern PART = Pattern.compile("\\d+/(\\d{1,18})-part-(\\p{XDigit}{64})");
     private static final int CACHED_HEADS = 64;
 
     /** When an edition was opened or sealed: the first epoch since the last rescue, and the height. */
     public record Stamp(long branch, long height) {}
+
+    /** By period, the digests of the heads and the names of the parts. */
+    public record Listing(Map<Long, Set<Hash>> editions, Map<Long, Set<Hash>> parts) {}
 
     public record Head(Contents contents, List<BlockSignatures> signatures, Stamp stamp) {
         private static Head decode(Decoder in) {
@@ -65,15 +69,40 @@ public final class ShardShelf {
         return store;
     }
 
+    /** Of that period's folder. */
+    public Listing listNear(long period) {
+        List<String> names = store.namesIn(folderOf(period));
+        return new Listing(byPeriod(names, HEAD), byPeriod(names, PART));
+    }
+
     /** By period, the digests of the heads in that period's folder. */
     public Map<Long, Set<Hash>> editionsNear(long period) {
-        var editions = new HashMap<Long, Set<Hash>>();
-        store.namesIn(folderOf(period)).stream()
-                .map(HEAD::matcher)
+        return byPeriod(store.namesIn(folderOf(period)), HEAD);
+    }
+
+    private static Map<Long, Set<Hash>> byPeriod(List<String> names, Pattern kind) {
+        var hashes = new HashMap<Long, Set<Hash>>();
+        names.stream()
+                .map(kind::matcher)
                 .filter(Matcher::matches)
-                .forEach(name -> editions.computeIfAbsent(Long.parseLong(name.group(1)), _ -> new TreeSet<>())
+                .forEach(name -> hashes.computeIfAbsent(Long.parseLong(name.group(1)), _ -> new TreeSet<>())
                         .add(Hash.fromHex(name.group(2))));
-        return editions;
+        return hashes;
+    }
+
+    /** Reads every one back. */
+    public boolean hasShardsOf(Contents edition, int place) {
+        return edition.sections().stream()
+                .allMatch(section -> IntStream.range(0, section.parts()).allMatch(part -> {
+                    byte[] stored = part(edition.period(), section.nameOf(part));
+                    return section.stripesOf(part)
+                            .allMatch(stripe -> section.stripe(stripe)
+                                    .shardIn(
+                                            stored,
+                                            section.offsetInPart(stripe),
+                                            section.shardAt(place, edition.period(), stripe))
+                                    .isPresent());
+                }));
     }
 
     public boolean canReadHeadsOf(long period) {
@@ -115,24 +144,25 @@ public final class ShardShelf {
         return claim;
     }
 
-    /** No bytes if it is missing or cannot be read. */
+    /** No bytes if it is missing. If it cannot be read, its spare, if it has one. */
     public byte[] part(long period, Hash part) {
         return partRange(period, part, 0, Integer.MAX_VALUE);
     }
 
     /** No bytes if it is missing, and empty if it cannot be read. That may pass, so only all of its shards may then take its place. */
     public Optional<byte[]> readablePart(long period, Hash part) {
-        return readableRange(period, part, 0, Integer.MAX_VALUE);
+        return readableRange(nameOf(period, "part", part), 0, Integer.MAX_VALUE);
     }
 
     private byte[] partRange(long period, Hash part, int offset, int length) {
-        return readableRange(period, part, offset, length).orElse(new byte[0]);
+        return readableRange(nameOf(period, "part", part), offset, length)
+                .or(() -> readableRange(nameOf(period, "spare", part), offset, length))
+                .orElse(new byte[0]);
     }
 
-    private Optional<byte[]> readableRange(long period, Hash part, int offset, int length) {
+    private Optional<byte[]> readableRange(String name, int offset, int length) {
         try {
-            return Optional.of(
-                    store.range(nameOf(period, "part", part), offset, length).orElse(new byte[0]));
+            return Optional.of(store.range(name, offset, length).orElse(new byte[0]));
         } catch (UnreadableException badSector) {
             return Optional.empty();
         }
@@ -140,6 +170,16 @@ public final class ShardShelf {
 
     public void putPart(long period, Hash part, byte[] bytes) {
         put(nameOf(period, "part", part), bytes);
+        dropSpare(period, part);
+    }
+
+    /** Some of the shards of a part that cannot be read. They lie beside it, since it may yet give the others. */
+    public void putSpare(long period, Hash part, byte[] bytes) {
+        put(nameOf(period, "spare", part), bytes);
+    }
+
+    public void dropSpare(long period, Hash part) {
+        store.delete(nameOf(period, "spare", part));
     }
 
     private void put(String name, byte[] bytes) {
@@ -199,9 +239,9 @@ public final class ShardShelf {
         var kept = new HashSet<String>();
         editions.forEach(contents -> {
             kept.add(nameOf(period, "head", Hash.of(contents.bytes())));
-            for (Section section : contents.sections()) {
-                IntStream.range(0, section.parts())
-                        .forEach(part -> kept.add(nameOf(period, "part", section.nameOf(part))));
+            for (Hash part : contents.parts()) {
+                kept.add(nameOf(period, "part", part));
+                kept.add(nameOf(period, "spare", part));
             }
         });
         for (String name : store.namesIn(folderOf(period))) {

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.ledger.shards.StripeLayout;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
@@ -272,7 +273,10 @@ final class PeriodRules {
         long blocks = span.through().height() - span.after().height() + span.linesThrough() - span.linesAfter();
         long ageMillis = timeMillis - edition.timeMillis();
         boolean isOutdated = edition.epoch() != roster().epoch()
-                || (needsWholeCopies(period) && !edition.lateErasures().isEmpty());
+                || (needsWholeCopies(period) && !edition.lateErasures().isEmpty())
+                || (records.isSince(Version.THIRD)
+                        && edition.keepsPlacement()
+                        && hasTooFewPlaces(period.seal().orElseThrow()));
         boolean isOverdue = ageMillis > MAX_WAIT_MILLIS + 4 * blocks * WAIT_MILLIS_PER_BLOCK;
         // One that holds up the release keeps its turn.
         boolean mayWait = period.seal().isPresent()
@@ -289,6 +293,12 @@ final class PeriodRules {
         }
     }
 
+    /** The roster has outgrown that placement, so that the faults which it allows can keep an edition from being sealed on it. */
+    private boolean hasTooFewPlaces(Period.Seal seal) {
+        return Math.min(seal.claim().shards(), roster().size()) - roster().tolerated()
+                < seal.claim().holdersNeededIn(roster());
+    }
+
     private static long backedOff(long millis, Period period) {
         return millis << Math.min(period.failures(), MAX_DOUBLINGS);
     }
@@ -300,6 +310,11 @@ final class PeriodRules {
         long perStep = 1 + turn / STEPS_PER_REVIEW;
         long first = previousMillis / REVIEW_STEP_MILLIS * perStep;
         long end = Math.min(timeMillis / REVIEW_STEP_MILLIS * perStep, first + Math.min(turn, MAX_LOOKED_AT_PER_BLOCK));
+        // The blocks' time stands still after most clocks have been ahead. The heights then take the periods in turn.
+        if (timeMillis == previousMillis && turn > 0 && records.isSince(Version.THIRD)) {
+            first = height * perStep;
+            end = first + perStep;
+        }
         for (long place = first; place < end; place++) {
             long number = place % turn;
             Period period = periods.get(number).orElse(null);

@@ -29,14 +29,14 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Codes an open edition and stores this seat's shards of it. Its futures give the claim to make, or nothing if this seat has no place. */
+/** Codes an open edition and stores this seat's shards of it. */
 final class EditionMaker {
     private static final int BYTES_FETCHED_AT_ONCE = 4 << 20;
 
     private final Stripes stripes;
     private final Mender mender;
     private final HistoryEffects effects;
-    private CompletableFuture<Optional<Hold.Claim>> borrowed = CompletableFuture.completedFuture(Optional.empty());
+    private CompletableFuture<?> borrowed = CompletableFuture.completedFuture(true);
 
     EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
         this.stripes = stripes;
@@ -45,8 +45,7 @@ final class EditionMaker {
     }
 
     /** From the whole copy. */
-    CompletableFuture<Optional<Hold.Claim>> first(
-            long number, Period.Span span, Period.Edition edition, boolean mayImport) {
+    CompletableFuture<Holding> first(long number, Period.Span span, Period.Edition edition, boolean mayImport) {
         SealingView state = stripes.state();
         boolean isImport = mayImport && span.beginsWithin(state.released());
         // An import can take hours, and once the others have sealed it, its shards are had far sooner from them.
@@ -69,16 +68,17 @@ final class EditionMaker {
     }
 
     /** From any seat's whole copy. */
-    CompletableFuture<Optional<Hold.Claim>> borrowing(long number, Period.Span span, Period.Edition edition) {
+    CompletableFuture<Holding> borrowing(long number, Period.Span span, Period.Edition edition) {
         WholeCopy own =
                 stripes.state().wholeCopy(ArchiveSource.NONE, stripes.shelf().store(), effects::rest);
-        borrowed = BorrowedCopy.fetch(stripes, own, number, span, blankedIn(number, edition))
+        CompletableFuture<Holding> coded = BorrowedCopy.fetch(stripes, own, number, span, blankedIn(number, edition))
                 .thenCompose(whole ->
                         code(whole, targetOf(number, placementOf(edition), effects::rest), span, edition, false));
-        return borrowed;
+        borrowed = coded;
+        return coded;
     }
 
-    private CompletableFuture<Optional<Hold.Claim>> code(
+    private CompletableFuture<Holding> code(
             WholeCopy whole, SectionWriter.Target target, Period.Span span, Period.Edition edition, boolean isImport) {
         ShardShelf.Stamp stamp = mender.stamp(edition.height());
         return effects.work(isImport, () -> {
@@ -91,7 +91,8 @@ final class EditionMaker {
     }
 
     /** From an earlier edition, which this seat holds. It fetches only the stripes that change. */
-    CompletableFuture<Optional<Hold.Claim>> again(ShardShelf.Head source, Period.Edition edition) {
+    CompletableFuture<Holding> again(Mender.Mended mended, Period.Edition edition) {
+        ShardShelf.Head source = mended.head();
         Contents old = source.contents();
         Ranges blanked = blankedIn(old.period(), edition);
         if (!old.blanked().stream().allMatch(blanked::contains)) {
@@ -99,10 +100,12 @@ final class EditionMaker {
                     old.blanked().stream().filter(post -> !blanked.contains(post)),
                     old.claim().digest());
         }
-        SectionWriter.Target target = targetOf(
-                old.period(), edition.keepsPlacement() ? old.placement() : placementOf(edition), effects::rest);
+        ShardPlacement placement = edition.keepsPlacement() ? old.placement() : placementOf(edition);
+        // Parts that do not change are not written again, so they are those of the place that was mended.
+        int place = placement.equals(old.placement()) ? mended.place() : stripes.placeIn(placement);
+        var target = new SectionWriter.Target(stripes.shelf(), old.period(), placement, place, effects::rest);
         if (target.place() == ShardPlacement.VACANT) {
-            return CompletableFuture.completedFuture(Optional.empty());
+            return CompletableFuture.completedFuture(new Holding(old.claim(), placement, place));
         }
         ShardShelf.Stamp stamp = mender.stamp(edition.height());
         return patchesFor(old, blanked)
@@ -221,8 +224,8 @@ final class EditionMaker {
         return new SectionWriter.Target(stripes.shelf(), number, placement, stripes.placeIn(placement), rest);
     }
 
-    private Optional<Hold.Claim> made(HistoryEffects.Happening how, SectionWriter.Target target, Hold.Claim claim) {
+    private Holding made(HistoryEffects.Happening how, SectionWriter.Target target, Hold.Claim claim) {
         effects.note(how, target.period(), "");
-        return Optional.of(claim).filter(_ -> target.place() != ShardPlacement.VACANT);
+        return new Holding(claim, target.placement(), target.place());
     }
 }

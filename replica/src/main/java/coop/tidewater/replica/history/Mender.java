@@ -34,18 +34,27 @@ final class Mender {
 
     private static final int HELPERS_TRIED_FIRST = 4;
 
+    /** @param place whose shards it has checked, or {@link ShardPlacement#VACANT} */
+    record Mended(ShardShelf.Head head, int place) {
+        Holding holding() {
+            return new Holding(head.contents().claim(), head.contents().placement(), place);
+        }
+    }
+
     private record Standby(Hash digest, int place, CompletableFuture<ShardShelf> shelf) {}
 
     private final Stripes stripes;
     private final ShardShelf shelf;
     private final HistoryEffects effects;
     private final RemainsEraser remains;
+    private final ShelfSurvey survey;
     private final RandomGenerator random;
 
     /** The last period that it has coded for a peer. */
     private @Nullable Standby standby;
 
-    Mender(Stripes stripes, HistoryEffects effects, RemainsEraser remains, RandomGenerator random) {
+    Mender(Stripes stripes, HistoryEffects effects, RemainsEraser remains, ShelfSurvey survey, RandomGenerator random) {
+        this.survey = survey;
         this.remains = remains;
         this.stripes = stripes;
         this.shelf = stripes.shelf();
@@ -58,21 +67,26 @@ final class Mender {
         return new ShardShelf.Stamp(stripes.state().lineage().branch().number(), height);
     }
 
-    CompletableFuture<ShardShelf.Head> mend(long period, Hash digest, long height) {
+    /** It looks its place up once, since the roster can change while it works. */
+    CompletableFuture<Mended> mend(long period, Hash digest, long height) {
         Optional<ShardShelf.Head> stored = shelf.storedHead(period, digest);
         if (stored.isPresent()) {
-            return mendParts(stored.get().contents(), digest, true).thenApply(_ -> stored.get());
+            int place = stripes.placeIn(stored.get().contents().placement());
+            return mendParts(stored.get().contents(), digest, place, true)
+                    .thenApply(_ -> new Mended(stored.get(), place));
         }
         ShardShelf.Stamp stamp = stamp(height);
-        return stripes.contents(period, digest)
-                .thenCompose(contents -> codeTowards(contents, shelf, stripes.placeIn(contents.placement()))
-                        .thenCompose(own ->
-                                mendParts(contents, digest, false).thenCompose(_ -> signatures(contents, digest, own)))
-                        .thenApply(signatures -> {
-                            var head = new ShardShelf.Head(contents, signatures, stamp);
-                            shelf.put(head);
-                            return head;
-                        }));
+        return stripes.contents(period, digest).thenCompose(contents -> {
+            int place = stripes.placeIn(contents.placement());
+            return codeTowards(contents, shelf, place)
+                    .thenCompose(own -> mendParts(contents, digest, place, false)
+                            .thenCompose(_ -> signatures(contents, digest, own)))
+                    .thenApply(signatures -> {
+                        var head = new ShardShelf.Head(contents, signatures, stamp);
+                        shelf.put(head);
+                        return new Mended(head, place);
+                    });
+        });
     }
 
     private CompletableFuture<List<BlockSignatures>> codeTowards(Contents contents, ShardShelf onto, int place) {
@@ -86,8 +100,7 @@ final class Mender {
                         .codeTowards(contents));
     }
 
-    private CompletableFuture<?> mendParts(Contents contents, Hash digest, boolean wasHeld) {
-        int place = stripes.placeIn(contents.placement());
+    private CompletableFuture<?> mendParts(Contents contents, Hash digest, int place, boolean hasHead) {
         var failures = new ArrayList<CompletableFuture<Boolean>>();
         CompletableFuture<?> last = CompletableFuture.completedFuture(true);
         for (Section section : contents.sections()) {
@@ -96,7 +109,7 @@ final class Mender {
                 var asked = new ShardQuestion.Rebuilt(
                         contents.period(), digest, section.kind(), part * Section.STRIPES_PER_PART, place);
                 // A stripe that is lost must not keep the later ones from being mended.
-                failures.add(last.thenCompose(_ -> mendPart(section, asked, givenUp, wasHeld)));
+                failures.add(last.thenCompose(_ -> mendPart(section, asked, givenUp, hasHead)));
                 last = failures.getLast().exceptionally(_ -> false);
             }
         }
@@ -105,11 +118,11 @@ final class Mender {
 
     /** @param first names the part's first shard */
     private CompletableFuture<Boolean> mendPart(
-            Section section, ShardQuestion.Rebuilt first, BitSet givenUp, boolean wasHeld) {
+            Section section, ShardQuestion.Rebuilt first, BitSet givenUp, boolean hasHead) {
         long period = first.period();
         int part = first.stripe() / Section.STRIPES_PER_PART;
         Optional<byte[]> readable = shelf.readablePart(period, section.nameOf(part));
-        byte[] stored = readable.orElse(new byte[0]);
+        byte[] stored = readable.orElseGet(() -> shelf.part(period, section.nameOf(part)));
         List<ShardQuestion.Rebuilt> lacking = section.stripesOf(part)
                 .filter(stripe -> !givenUp.get(stripe))
                 .mapToObj(stripe ->
@@ -119,9 +132,22 @@ final class Mender {
         if (lacking.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        if (wasHeld) {
-            effects.note(HistoryEffects.Happening.DAMAGE_FOUND, period, lacking.size() + " of its shards");
-        }
+        stripes.state()
+                .periods()
+                .get(period)
+                .seal()
+                .filter(seal -> seal.digest().equals(first.digest()))
+                .ifPresent(seal -> {
+                    boolean isHolder = seal.holders().contains(stripes.self());
+                    survey.lacks(period);
+                    if (isHolder) {
+                        survey.owes(period);
+                    }
+                    // A seat that has only just been given a place has the head too, and has lost nothing.
+                    if (hasHead && isHolder) {
+                        effects.note(HistoryEffects.Happening.DAMAGE_FOUND, period, lacking.size() + " of its shards");
+                    }
+                });
         List<byte[]> ofOtherEditions = shelf.headsOf(period).values().stream()
                 .map(head -> shelf.part(
                         period, head.contents().section(section.kind()).nameOf(part)))
@@ -148,6 +174,8 @@ final class Mender {
                     // Only a whole part may replace one that could not be read, and may yet be sound.
                     if (failure == null || readable.isPresent()) {
                         shelf.putPart(period, section.nameOf(part), mended);
+                    } else if (!Arrays.equals(mended, Arrays.copyOf(stored, mended.length))) {
+                        shelf.putSpare(period, section.nameOf(part), mended);
                     }
                 })
                 .thenApply(_ -> true);

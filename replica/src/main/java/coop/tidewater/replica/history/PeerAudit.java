@@ -1,5 +1,7 @@
 package coop.tidewater.replica.history;
 
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+
 import coop.tidewater.ledger.history.Contents;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardQuestion;
@@ -8,7 +10,9 @@ import coop.tidewater.ledger.shards.Cell;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.replica.host.Clock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,11 +31,19 @@ final class PeerAudit {
     /** One may be a restart. */
     private static final int FAILURES_IN_A_ROW = 2;
 
+    /** A seat is left alone for so many times as long as it took to answer. Or the audits would take all that a busy link can spare for repairs. */
+    private static final int PAUSE_PER_WAIT = 10;
+
     private final Stripes stripes;
+    private final Clock clock;
     private final RandomGenerator random;
     private final Map<Integer, Integer> failures = new TreeMap<>();
 
-    PeerAudit(Stripes stripes, RandomGenerator random) {
+    /** By seat, when it may be asked again. */
+    private final Map<Integer, Long> dueMillis = new HashMap<>();
+
+    PeerAudit(Stripes stripes, Clock clock, RandomGenerator random) {
+        this.clock = clock;
         this.stripes = stripes;
         this.random = random;
     }
@@ -44,8 +56,11 @@ final class PeerAudit {
         int first = random.nextInt(owners.size());
         for (int next = 0; next < Math.min(SEATS_AT_ONCE, owners.size()) && !sections.isEmpty(); next++) {
             int place = (first + next) % owners.size();
-            if (owners.get(place) != stripes.self() && holders.contains(owners.get(place))) {
-                ask(owners.get(place), place, contents.period(), sections.get(random.nextInt(sections.size())));
+            int seat = owners.get(place);
+            if (seat != stripes.self()
+                    && holders.contains(seat)
+                    && clock.nowMillis() >= dueMillis.getOrDefault(seat, 0L)) {
+                ask(seat, place, contents.period(), sections.get(random.nextInt(sections.size())));
             }
         }
     }
@@ -55,6 +70,8 @@ final class PeerAudit {
         int row = random.nextInt(section.stripe(stripe).layout().rows());
         ShardQuestion.Cells question =
                 Stripes.questionFor(period, section, stripe, 1 << row).of(section.shardAt(place, period, stripe));
+        long askedMillis = clock.nowMillis();
+        dueMillis.put(seat, Long.MAX_VALUE);
         stripes.askUntil(
                         new ArrayList<>(List.of(seat)),
                         question,
@@ -63,8 +80,12 @@ final class PeerAudit {
                                         && cell.row() == row
                                         && question.stripe().has(cell))
                                 .findFirst())
-                .whenComplete((cell, _) -> failures.compute(
-                        seat, (_, count) -> cell != null ? null : Integer.valueOf(count == null ? 1 : count + 1)));
+                .whenComplete((cell, _) -> {
+                    long waitedMillis = Math.min(clock.nowMillis() - askedMillis, STUCK_MILLIS);
+                    dueMillis.put(seat, clock.nowMillis() + PAUSE_PER_WAIT * waitedMillis);
+                    failures.compute(
+                            seat, (_, count) -> cell != null ? null : Integer.valueOf(count == null ? 1 : count + 1));
+                });
     }
 
     Set<Integer> failingSeats() {

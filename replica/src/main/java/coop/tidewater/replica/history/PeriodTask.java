@@ -2,10 +2,8 @@ package coop.tidewater.replica.history;
 
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
-import coop.tidewater.ledger.history.Contents;
 import coop.tidewater.ledger.history.LostTextsException;
 import coop.tidewater.ledger.history.SealingView;
-import coop.tidewater.ledger.history.ShardPlacement;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.history.ShardsLackingException;
 import coop.tidewater.ledger.history.Stripes;
@@ -51,7 +49,10 @@ final class PeriodTask {
     private final long madeMillis;
 
     private boolean isBusy;
-    private boolean isDone;
+
+    /** What its last try has stored, unless that failed or is to be done again. */
+    private Optional<Holding> done = Optional.empty();
+
     private boolean hasLackedShards;
     private Optional<Hold.Claim> claim = Optional.empty();
     private int failures;
@@ -98,18 +99,34 @@ final class PeriodTask {
     }
 
     boolean isDue() {
-        return !isDone && clock.nowMillis() >= retryMillis;
+        return done.isEmpty() && clock.nowMillis() >= retryMillis;
+    }
+
+    /** A change of roster may have given this seat a place, or its disk may have been replaced. Then its claim is not to be made. */
+    void forgetIfOutdated() {
+        if (done.filter(held -> held.place() != tools.stripes.placeIn(held.placement())
+                        || (tools.survey.isLacking(number)
+                                && tools.stripes
+                                        .shelf()
+                                        .storedHead(number, held.edition().digest())
+                                        .isEmpty()))
+                .isPresent()) {
+            done = Optional.empty();
+            claim = Optional.empty();
+        }
     }
 
     /** Seats that coded from different sources must come together, or none of their claims may reach a supermajority. */
     void followTheLead(Period period) {
-        Hold.Claim lead =
-                period.open().filter(_ -> isDone).flatMap(this::leadingClaim).orElse(null);
+        Hold.Claim lead = period.open()
+                .filter(_ -> done.isPresent())
+                .flatMap(this::leadingClaim)
+                .orElse(null);
         if (lead == null || claim.filter(own -> !own.equals(lead)).isEmpty()) {
             return;
         }
         if (lead.holds()) {
-            isDone = false;
+            done = Optional.empty();
             failures |= 1;
         } else {
             claim = Optional.of(lead);
@@ -134,7 +151,7 @@ final class PeriodTask {
             sayMillis = clock.nowMillis() + STALL_MILLIS;
             tools.effects.say(new Hold(self, number, height, claim.get()));
         }
-        return isDone && isHeard && period.open().isEmpty() && clock.nowMillis() - madeMillis >= GRACE_MILLIS;
+        return done.isPresent() && isHeard && period.open().isEmpty() && clock.nowMillis() - madeMillis >= GRACE_MILLIS;
     }
 
     private boolean isHeard(Period period, Hold.Claim own) {
@@ -158,8 +175,8 @@ final class PeriodTask {
                     isBusy = false;
                     sayMillis = 0;
                     if (failure == null) {
-                        isDone = true;
-                        claim = made;
+                        done = Optional.of(made);
+                        claim = made.claim();
                         tools.survey.holds(number);
                     } else {
                         retryMillis = clock.nowMillis()
@@ -171,16 +188,12 @@ final class PeriodTask {
                 });
     }
 
-    private CompletableFuture<Optional<Hold.Claim>> hold(Hash digest) {
-        return tools.mender
-                .mend(number, digest, height)
-                .thenApply(head -> Optional.of(head.contents())
-                        .filter(contents -> tools.stripes.placeIn(contents.placement()) != ShardPlacement.VACANT)
-                        .map(Contents::claim));
+    private CompletableFuture<Holding> hold(Hash digest) {
+        return tools.mender.mend(number, digest, height).thenApply(Mender.Mended::holding);
     }
 
     /** After a failure it tries its sources in turn: the leading claim, an edition that it has, the sealed one, and the whole copy. */
-    private CompletableFuture<Optional<Hold.Claim>> make(Period period, Period.Edition edition) {
+    private CompletableFuture<Holding> make(Period period, Period.Edition edition) {
         EditionMaker maker = tools.maker;
         boolean isDoubted = period.isDoubtedIn(state.lineage().newest().roster());
         if (failures % 2 == 0 && failures % 8 != 4 && isDoubted && maker.mayBorrow()) {
@@ -199,7 +212,7 @@ final class PeriodTask {
                         forgottenEdition(period).filter(_ -> failures % 4 != 2).map(Hold.Claim::digest))
                 .or(() -> period.seal().map(Period.Seal::digest))
                 .map(source ->
-                        tools.mender.mend(number, source, height).thenCompose(head -> maker.again(head, edition)))
+                        tools.mender.mend(number, source, height).thenCompose(mended -> maker.again(mended, edition)))
                 .orElseGet(() -> maker.first(number, period.span(), edition, true));
     }
 

@@ -92,7 +92,7 @@ public final class Reconciler {
         this.survey = new ShelfSurvey(self, shelf);
         this.sweeper = new EditionSweeper(state, shelf, clock);
         this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
-        var mender = new Mender(stripes, effects, remains, random);
+        var mender = new Mender(stripes, effects, remains, survey, random);
         this.tools = new PeriodTask.Tools(
                 stripes,
                 mender,
@@ -101,7 +101,7 @@ public final class Reconciler {
                 effects,
                 clock,
                 () -> clock.nowMillis() - textsMovedMillis > LOST_TEXT_PATIENCE_MILLIS);
-        this.audit = new PeerAudit(stripes, random);
+        this.audit = new PeerAudit(stripes, clock, random);
 
         // Or a node that is often restarted would read the same periods every time.
         this.scrubbed = random.nextInt(Integer.MAX_VALUE);
@@ -224,6 +224,7 @@ public final class Reconciler {
             tasks.remove(number);
             return;
         }
+        task.forgetIfOutdated();
         task.followTheLead(period);
         if (task.isDue() && mayBegin(period)) {
             task.begin(period, () -> tasks.remove(number));

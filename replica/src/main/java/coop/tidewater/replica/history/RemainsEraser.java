@@ -153,9 +153,13 @@ final class RemainsEraser {
         BitSet tainted = stripesWithErasedTexts(edition);
         for (int part = 0; part < posts.parts(); part++) {
             int[] ofPart = posts.stripesOf(part).filter(tainted::get).toArray();
-            byte[] bytes = ofPart.length == 0
-                    ? new byte[0]
-                    : shelf.part(edition.period(), posts.nameOf(part)).clone();
+            if (ofPart.length == 0) {
+                continue;
+            }
+            Hash name = posts.nameOf(part);
+            Optional<byte[]> readable = shelf.readablePart(edition.period(), name);
+            byte[] bytes =
+                    readable.orElseGet(() -> shelf.part(edition.period(), name)).clone();
             for (int stripe : ofPart) {
                 int start = Math.min(bytes.length, posts.offsetInPart(stripe));
                 Arrays.fill(
@@ -166,8 +170,12 @@ final class RemainsEraser {
                                 start + posts.stripe(stripe).layout().storedBytes()),
                         (byte) 0);
             }
-            if (bytes.length > 0) {
-                shelf.putPart(edition.period(), posts.nameOf(part), bytes);
+            if (readable.isPresent() && bytes.length > 0) {
+                shelf.putPart(edition.period(), name, bytes);
+            } else if (bytes.length > 0) {
+                shelf.putSpare(edition.period(), name, bytes);
+            } else if (readable.isPresent()) {
+                shelf.dropSpare(edition.period(), name);
             }
         }
     }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the names in this seat's store against the sealed periods, a folder at a time, and again and again. It reads no file. */
+/** Holds the names in this seat's store against the sealed periods, a folder at a time, and again and again. It reads a head only where parts seem to be missing. */
 final class ShelfSurvey {
     private static final int FOLDERS_PER_STEP_AT_FIRST = 64;
     private static final int STEPS_PER_FOLDER_LATER = 5;
@@ -40,8 +40,8 @@ final class ShelfSurvey {
     /** The lacking, and new ones that it has not seen in the store yet. */
     private final BitSet unheld = new BitSet();
 
-    /** Those that were sealed before it began. A slow seat is always a little behind with the later ones. */
-    private final BitSet old = new BitSet();
+    /** Those of which the ledger counts it as a holder, or that were sealed before it began. A slow seat is always a little behind with the others. */
+    private final BitSet owed = new BitSet();
 
     /** Settled since it began, even if this seat has no place in them, or has to keep two editions. */
     private final BitSet seen = new BitSet();
@@ -53,6 +53,10 @@ final class ShelfSurvey {
     private long beganHeight;
     private long next;
     private boolean hasSeenAll;
+
+    /** It has seen all at least once since anything made it doubt its store. A change of roster does not. */
+    private boolean knowsItsStore;
+
     private long count;
     private long steps;
 
@@ -63,6 +67,7 @@ final class ShelfSurvey {
 
     void beginAgain() {
         last = null;
+        knowsItsStore = false;
     }
 
     void goOn(Periods periods, BlockHeader certified, Roster roster, Set<Integer> failing) {
@@ -92,13 +97,14 @@ final class ShelfSurvey {
             if (next >= count) {
                 next = 0;
                 hasSeenAll = true;
+                knowsItsStore = last != null;
                 return;
             }
         }
     }
 
     private void look(Periods periods, Roster roster, Set<Integer> failing) {
-        Map<Long, Set<Hash>> stored = count == 0 ? Map.of() : shelf.editionsNear(next);
+        ShardShelf.Listing stored = count == 0 ? new ShardShelf.Listing(Map.of(), Map.of()) : shelf.listNear(next);
         var ofFolder = new HashMap<Integer, Long>();
         var sound = new HashMap<Ranges, Integer>();
         for (int number = (int) next; number < Math.min(count, next + ShardShelf.PERIODS_PER_FOLDER); number++) {
@@ -109,7 +115,7 @@ final class ShelfSurvey {
                     seal == null
                             && !period.isLetGo()
                             && number < periods.sealing().imports().end());
-            Set<Hash> editions = stored.getOrDefault((long) number, Set.of());
+            Set<Hash> editions = stored.editions().getOrDefault((long) number, Set.of());
             if (seal == null) {
                 // An edition that was given up may have left a text behind that is erased by now.
                 unsettled.set(number, period.failures() > 0);
@@ -117,15 +123,21 @@ final class ShelfSurvey {
                 unheld.set(number, !period.isLetGo() && !unimported.get(number));
                 continue;
             }
-            old.set(number, seal.height() <= beganHeight);
+            boolean isHolder = seal.holders().contains(self);
+            owed.set(number, isHolder || seal.height() <= beganHeight);
             doubted.set(number, seal.isDoubtedIn(roster));
-            if (!editions.contains(seal.digest())) {
+            if (!editions.contains(seal.digest())
+                    || (isHolder && lacksAPart(number, period, stored.parts().getOrDefault((long) number, Set.of())))) {
+                if (isHolder && hasSeenAll && !lacking.get(number)) {
+                    // The other folders may be gone too.
+                    beginAgain();
+                }
                 lacks(number);
-            } else if (!seen.get(number)
-                    && (editions.size() > 1 || !seal.holders().contains(self))) {
+            } else if (!seen.get(number) && (editions.size() > 1 || !isHolder)) {
                 unsettled.set(number);
             }
-            unheld.set(number, lacking.get(number));
+            // A seat also keeps the head of a period in which it had no place.
+            unheld.set(number, lacking.get(number) || !(isHolder || seen.get(number)));
             int holders = sound.computeIfAbsent(
                     seal.holders(),
                     seats -> Period.seated(seats, roster)
@@ -133,6 +145,18 @@ final class ShelfSurvey {
             ofFolder.merge(holders - StripeLayout.dataShardsOf(seal.claim().shards()), 1L, Long::sum);
         }
         margins.put(next, ofFolder);
+    }
+
+    /** The head is read only if there are fewer parts than sections, since a year has half a million heads. */
+    private boolean lacksAPart(long number, Period period, Set<Hash> parts) {
+        Period.Span span = period.span();
+        int sections = (span.hasBlocks() ? 2 : 0)
+                + (span.through().pages() > span.after().pages() ? 1 : 0)
+                + (span.hasLines() ? 1 : 0);
+        return parts.size() < sections
+                && shelf.storedHead(number, period.seal().orElseThrow().digest())
+                        .filter(head -> parts.containsAll(head.contents().parts()))
+                        .isEmpty();
     }
 
     /** The newest first, since the ledger keeps its whole copy of them meanwhile. Only the scrub tries those again that are lost. */
@@ -163,14 +187,23 @@ final class ShelfSurvey {
                 .findFirst();
     }
 
+    boolean isLacking(long period) {
+        return lacking.get((int) period);
+    }
+
     boolean isLost(long period) {
         return lost.get((int) period);
     }
 
+    /** Its store has just failed to give a shard of that period's seal. */
     void lacks(long period) {
         lacking.set((int) period);
         unheld.set((int) period);
         unsettled.set((int) period);
+    }
+
+    void owes(long period) {
+        owed.set((int) period);
     }
 
     void lost(long period) {
@@ -188,8 +221,8 @@ final class ShelfSurvey {
     }
 
     void settled(long period) {
-        unsettled.clear((int) period);
-        unheld.clear((int) period);
+        unsettled.set((int) period, isLacking(period));
+        unheld.set((int) period, isLacking(period));
         seen.set((int) period);
     }
 
@@ -198,10 +231,10 @@ final class ShelfSurvey {
         margins.values()
                 .forEach(folder -> folder.forEach((margin, periods) -> byMargin.merge(margin, periods, Long::sum)));
         var awaited = (BitSet) lacking.clone();
-        awaited.and(old);
+        awaited.and(owed);
         awaited.andNot(lost);
         return new HistoryHealth(
-                hasSeenAll
+                knowsItsStore
                         ? Optional.of("its shards of " + awaited.cardinality() + " periods of history")
                                 .filter(_ -> !awaited.isEmpty())
                         : HistoryHealth.UNKNOWN.awaited(),

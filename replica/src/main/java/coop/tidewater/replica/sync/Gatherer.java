@@ -51,6 +51,9 @@ public final class Gatherer implements Seats {
     /** A peer that rebuilds a shard has a stripe to fetch first. */
     private static final int REBUILD_MILLIS = 4 * STALL_MILLIS;
 
+    /** The answers share a link, so more of them could only make all late. */
+    private static final int SEATS_ASKED_AT_ONCE = 3;
+
     private static final int PASSED_OVER_MILLIS = 10_000;
 
     /** Repairs always get this, and besides whatever all other traffic leaves of the link. */
@@ -176,6 +179,51 @@ public final class Gatherer implements Seats {
         }
     }
 
+    /** One question, to one seat after another. A seat that is late holds up no other. */
+    private final class Asking {
+        final List<Integer> unanswering;
+        final ShardQuestion question;
+        final Urgency urgency;
+        final CompletableFuture<byte[]> done = new CompletableFuture<>();
+        final Set<Integer> asked = new HashSet<>();
+        int openCalls;
+
+        Asking(List<Integer> unanswering, ShardQuestion question, Urgency urgency) {
+            this.unanswering = unanswering;
+            this.question = question;
+            this.urgency = urgency;
+        }
+
+        void askAnother() {
+            if (done.isDone() || openCalls == SEATS_ASKED_AT_ONCE) {
+                return;
+            }
+            List<Integer> linked = unanswering.stream()
+                    .filter(seat -> !asked.contains(seat) && peers.isConnected(seat))
+                    .toList();
+            if (linked.isEmpty()) {
+                if (openCalls == 0) {
+                    done.completeExceptionally(new ShardsLackingException(question.period(), unanswering.isEmpty()));
+                }
+                return;
+            }
+            Integer seat = choose(linked, UnaryOperator.identity());
+            asked.add(seat);
+            openCalls++;
+            Call call = call(seat, question, urgency);
+            call.answer.thenAccept(answer -> heard(seat, answer));
+            call.late.thenRun(this::askAnother);
+        }
+
+        void heard(Integer seat, Optional<byte[]> answer) {
+            openCalls--;
+            if (!done.isDone()) {
+                answer.ifPresent(_ -> unanswering.remove(seat));
+                answer.filter(bytes -> bytes.length > 0).ifPresentOrElse(done::complete, this::askAnother);
+            }
+        }
+    }
+
     private record Repair(long bytes, Runnable begin) {}
 
     private final Peers peers;
@@ -218,13 +266,9 @@ public final class Gatherer implements Seats {
 
     @Override
     public CompletableFuture<byte[]> askOneOf(List<Integer> unasked, ShardQuestion question, Urgency urgency) {
-        List<Integer> linked = unasked.stream().filter(peers::isConnected).toList();
-        if (linked.isEmpty()) {
-            return CompletableFuture.failedFuture(new ShardsLackingException(question.period(), unasked.isEmpty()));
-        }
-        Integer seat = choose(linked, UnaryOperator.identity());
-        unasked.remove(seat);
-        return call(seat, question, urgency).answer.thenApply(answer -> answer.orElse(new byte[0]));
+        var asking = new Asking(unasked, question, urgency);
+        asking.askAnother();
+        return asking.done;
     }
 
     /** At random, so that the work is shared; but one whose seat has not lately failed, if there is any. */
