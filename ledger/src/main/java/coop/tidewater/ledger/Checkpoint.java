@@ -14,7 +14,7 @@ import coop.tidewater.protocol.wire.Decoder;
  * Names the block whose state the store holds. It is written in one batch with that state; the certified blocks after it
  * are replayed at the next start.
  *
- * @param ordinal how many checkpoints came before; the founding state is number 0
+ * @param ordinal how many segments of the {@link ReceiptIndex} are closed. Every snapshot closes one, so it also tells those apart
  * @param restoredMillis the time of the last block that was reached by a snapshot, or 0
  */
 record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis) {
@@ -36,8 +36,8 @@ record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, lon
         return checkpoint;
     }
 
-    Checkpoint next(Anchor block, long posts) {
-        return new Checkpoint(network, ordinal + 1, block, posts, restoredMillis);
+    Checkpoint next(Anchor block, long posts, boolean closesSegment) {
+        return new Checkpoint(network, closesSegment ? ordinal + 1 : ordinal, block, posts, restoredMillis);
     }
 
     Checkpoint restoredTo(Anchor block, long posts) {

@@ -3,12 +3,14 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
+import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
+import java.util.function.Consumer;
 
 /** Gets certified blocks onto the disk, and the state that they lead to at checkpoints. */
 final class Checkpointer {
@@ -86,15 +88,23 @@ final class Checkpointer {
     private void takeCheckpoint() {
         long blocks =
                 state.anchor().header().height() - checkpoint.anchor().header().height();
-        checkpoint = checkpoint.next(state.anchor(), state.certifiedPostCount());
+        // The index must reach equally far back in actions, however often checkpoints come for other reasons.
+        boolean closesSegment = state.anchor().header().position() / cadence.actionsPerCheckpoint()
+                != checkpoint.anchor().header().position() / cadence.actionsPerCheckpoint();
+        checkpoint = checkpoint.next(state.anchor(), state.certifiedPostCount(), closesSegment);
         sinceCheckpoint.add(checkpoint.toRun());
         vault.lines().closeVolume();
         sinceCheckpoint.add(state.takeMissingBodies());
         Runnable pagesSaved = state.pages().saveWith(sinceCheckpoint);
-        index.closeSegment(segment -> {
+        Consumer<Run> save = segment -> {
             sinceCheckpoint.add(segment);
             disk.submit(sinceCheckpoint);
-        });
+        };
+        if (closesSegment) {
+            index.closeSegment(save);
+        } else {
+            save.accept(index.openSegment());
+        }
         disk.then(_ -> pagesSaved.run());
         state.checkpointed();
         manifest = shelve();

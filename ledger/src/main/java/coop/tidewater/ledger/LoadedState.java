@@ -43,8 +43,14 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
             Lineage lineage,
             Supplier<KeptCells> cells,
             Runnable free) {
+        var index = new ReceiptIndex(
+                vault.disk(),
+                Table.RECEIPT_INDEX,
+                checkpoint.ordinal(),
+                checkpoint.anchor().header().height());
         State state;
         try {
+            index.reopen();
             state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount(), cells.get());
         } catch (NotHeldException notWhole) {
             free.run();
@@ -53,11 +59,6 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
             free.run();
             throw e;
         }
-        var index = new ReceiptIndex(
-                vault.disk(),
-                Table.RECEIPT_INDEX,
-                checkpoint.ordinal(),
-                checkpoint.anchor().header().height());
         return Optional.of(new LoadedState(
                 state,
                 new BlockMaker(genesis, state, lineage),

@@ -205,7 +205,7 @@ final class Pruner {
         }
     }
 
-    /** Even a node that keeps all has no use for the pages of receipts that the {@link ReceiptIndex} no longer leads to. */
+    /** Even a node that keeps all drops the pages of old receipts. Any that the {@link ReceiptIndex} still leads to come from their blocks. */
     private void forgetUnindexedPages() {
         stretches.descendingKeySet().stream()
                 .skip(ReceiptIndex.SEGMENTS)

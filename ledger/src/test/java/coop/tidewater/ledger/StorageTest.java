@@ -122,6 +122,21 @@ class StorageTest {
     }
 
     @Test
+    void checkpointsWithFewActionsDoNotUseTheRingUpNorDoRestarts() {
+        MemoryStore store = town.founded.copy();
+        var everyBlock = new Cadence(1, 1, 1 << 17, 1 << 20);
+        var ids = new ArrayList<Hash>();
+        for (int starts = 0; starts < 3; starts++) {
+            Ledger ledger = Ledger.open(town.genesis, store, Runnable::run, everyBlock);
+            for (int i = 0; i < ReceiptIndex.SEGMENTS / 2; i++) {
+                ids.add(town.order(ledger, town.action(1, new Operation.Transfer(1, 1)))
+                        .actionId(0));
+            }
+            assertThat(ids).allMatch(id -> ledger.receipt(id).isPresent());
+        }
+    }
+
+    @Test
     void receiptsAreFoundForAsManyCheckpointsAsTheRingHolds() {
         MemoryStore store = town.founded.copy();
         Ledger ledger = Ledger.open(town.genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
