@@ -291,6 +291,40 @@ class RecoveryTest {
     }
 
     @Test
+    @Tag("long")
+    void aNodeWhoseDiskHangsSaysSoAndIsNotCountedUntilItGoesOn() throws Exception {
+        var hangs = new AtomicBoolean();
+        var mark = new AtomicLong();
+        var parts = new AtomicReference<Tap.Parts>();
+        Tap hanging = altering("sync", arguments -> {
+            mark.set((long) arguments[0]);
+            arguments[0] = hangs.get() ? 0L : arguments[0];
+        });
+        network.start(0, 1, 3);
+        startInProcess(2, new Tap() {
+            @Override
+            public Effects effects(Parts real) {
+                parts.set(real);
+                return hanging.effects(real);
+            }
+        });
+        await(() -> signersSeenBy(0) == 4 && inProcess.status().isBack());
+
+        hangs.set(true);
+        await(() -> signersSeenBy(0) == 3 && inProcess.status().reason().contains("its disk"));
+        assertThatThrownBy(() -> network.pageOf(2, "/ready")).hasMessageContaining("503");
+        payThrough(0);
+
+        hangs.set(false);
+        parts.get().post().accept(_ -> parts.get().effects().sync(mark.get()));
+        await(() -> signersSeenBy(0) == 4 && inProcess.status().isBack());
+    }
+
+    private int signersSeenBy(int id) {
+        return network.insist(id, NodeClient::status).join().node().signers();
+    }
+
+    @Test
     void aNodeThatStartsAgainOfItselfDoesNotSayThatItHasHalted() throws IOException {
         AtomicReference<Effects> effects = startWithItsEffectsInReach();
 

@@ -1,5 +1,8 @@
 package coop.tidewater.replica.host;
 
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.Effects;
 
@@ -8,6 +11,9 @@ public final class Durability {
     private final Effects effects;
     private long requestedMark;
     private long syncedMark;
+
+    /** Counted by sweeps and not by the clock, since a process that was paused says nothing against its disk. */
+    private long waitedMillis;
 
     public Durability(Effects effects) {
         this.effects = effects;
@@ -35,6 +41,16 @@ public final class Durability {
 
     public void synced(long mark) {
         syncedMark = Math.max(syncedMark, mark);
+        waitedMillis = 0;
+    }
+
+    public void sweep() {
+        waitedMillis += covers(requestedMark) ? 0 : SWEEP_MILLIS;
+    }
+
+    /** Whether the disk has stopped finishing syncs. The node can then sign nothing. */
+    public boolean isStuck() {
+        return waitedMillis > STALL_MILLIS;
     }
 
     public long syncedMark() {
