@@ -116,7 +116,7 @@ public final class Node implements AutoCloseable {
         var stopwatch = new Stopwatch();
         stopwatch.lap("Java");
         DataFolder data = keep(DataFolder.open(config.dataFolder(), network, config.id()));
-        data.takeBackSoundLedger();
+        data.mendTornLedger();
         data.carryOver(genesis);
         // From here on, nothing that it has said towards a rescue is its last word.
         data.remove(DataFolder.RescueFile.NOTES);

@@ -10,7 +10,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.TornLog;
+import coop.tidewater.ledger.store.TornManifest;
 import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.log.FolderDisk;
@@ -328,17 +330,32 @@ public final class DataFolder implements Closeable {
         return aside;
     }
 
+    /** To be called before the ledger is read, so that no torn write passes for damage. */
+    public void mendTornLedger() throws IOException {
+        TornManifest.mend(ledger());
+        takeBackSoundLedger();
+    }
+
     /** Earlier releases took a {@link TornLog} for damage. Such a ledger is the node's again, unless it has got another state since. */
-    public void takeBackSoundLedger() throws IOException {
+    void takeBackSoundLedger() throws IOException {
         for (Path aside : filesIn(folder)) {
             if (String.valueOf(aside.getFileName()).startsWith(DAMAGED_LEDGER)
-                    && TornLog.isOnlyFaultIn(aside)
+                    && isOnlyTorn(aside)
                     && !RocksStore.hasCheckpoint(ledger())) {
                 renameDurably(aside, folder.resolve(NEXT_LEDGER));
                 takeNextLedger();
                 TornLog.mend(ledger());
                 return;
             }
+        }
+    }
+
+    /** What was set aside may lie on bad sectors, and must not keep the node from starting. */
+    private static boolean isOnlyTorn(Path aside) {
+        try {
+            return TornLog.isOnlyFaultIn(aside);
+        } catch (StoreException unreadable) {
+            return false;
         }
     }
 

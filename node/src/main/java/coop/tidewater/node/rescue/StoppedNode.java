@@ -37,7 +37,7 @@ record StoppedNode(
         DataFolder.requireOwnedByThisUser(config.dataFolder());
         DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id());
         try {
-            data.takeBackSoundLedger();
+            data.mendTornLedger();
             LastSigned lastSigned =
                     LastSigned.read(config.keyFile(), keys.nodeKey().publicKey());
             var logged = new LoggedEvents(

@@ -120,6 +120,17 @@ class TornLedgerTest {
         assertThat(data.ledger()).doesNotExist();
     }
 
+    @Test
+    void oneThatCannotBeReadKeepsNoNodeFromStarting() throws IOException {
+        Path current = data.setLedgerAside().resolve("CURRENT");
+        Files.delete(current);
+        Files.createDirectory(current);
+
+        data.mendTornLedger();
+
+        assertThat(data.hasDamagedLedger()).isTrue();
+    }
+
     private static void assertHolds(Path ledger, int blocks) {
         try (RocksStore store = RocksStore.open(ledger)) {
             for (int block = 0; block <= blocks; block++) {

@@ -1,0 +1,74 @@
+package coop.tidewater.node.config;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.crypto.Hash;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TornManifestTest {
+    private static final int SECTOR_BYTES = 512;
+    private static final int HEAD_BYTES = 7;
+
+    private DataFolder data;
+    private Path manifest;
+
+    @BeforeEach
+    void write(@TempDir Path folder) throws IOException {
+        data = DataFolder.open(folder, Hash.ZERO, 0);
+        try (RocksStore store = RocksStore.open(data.ledger())) {
+            store.write(List.of(Run.of(Table.CHECKPOINT, 0, new byte[1])));
+            store.sync();
+        }
+        manifest = data.ledger()
+                .resolve(Files.readString(data.ledger().resolve("CURRENT")).strip());
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        data.close();
+    }
+
+    @Test
+    void aLastRecordOfWhichOnlyTheFirstSectorsWereWrittenCostsNothing() throws IOException {
+        byte[] record = new byte[3 * SECTOR_BYTES];
+        Arrays.fill(record, 0, 2 * SECTOR_BYTES - (int) (Files.size(manifest) % SECTOR_BYTES), (byte) 1);
+        ByteBuffer.wrap(record).order(ByteOrder.LITTLE_ENDIAN).putShort(4, (short) (record.length - HEAD_BYTES));
+        Files.write(manifest, record, APPEND);
+
+        data.mendTornLedger();
+
+        try (RocksStore store = RocksStore.open(data.ledger())) {
+            assertThat(store.get(Table.CHECKPOINT, 0)).isPresent();
+        }
+    }
+
+    @Test
+    void aChangedByteIsStillDamageAndStaysAsItIs() throws IOException {
+        byte[] bytes = Files.readAllBytes(manifest);
+        bytes[HEAD_BYTES] ^= 1;
+        Files.write(manifest, bytes);
+
+        data.mendTornLedger();
+
+        assertThat(Arrays.copyOf(Files.readAllBytes(manifest), bytes.length)).isEqualTo(bytes);
+        assertThatThrownBy(() -> RocksStore.open(data.ledger()))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.isDamage()).isTrue());
+    }
+}
