@@ -85,6 +85,11 @@
       <artifactId>apache5-client</artifactId>
       <version>2.59.7</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+      <version>5.6.4</version>
+    </dependency>
     <!-- The S3 client logs through SLF4J, and then Netty does too. This sends both to the JDK's log. -->
     <dependency>
       <groupId>org.slf4j</groupId>

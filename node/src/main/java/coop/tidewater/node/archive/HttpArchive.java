@@ -6,16 +6,15 @@ import coop.tidewater.protocol.api.Pass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
 
 /** An archive at its listed address: an {@link ArchiveServer}, or any web server or bucket that gives its objects with ranges. */
 public record HttpArchive(String address, ArchivePasses passes) implements ArchiveReader {
@@ -31,14 +30,6 @@ public record HttpArchive(String address, ArchivePasses passes) implements Archi
 
     public HttpArchive(String address) {
         this(address, ArchivePasses.NONE);
-    }
-
-    /** Made when it is first needed, since most nodes start without it. */
-    private static final class Shared {
-        static final HttpClient CLIENT = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(PATIENCE)
-                .build();
     }
 
     @Override
@@ -58,7 +49,7 @@ public record HttpArchive(String address, ArchivePasses passes) implements Archi
 
     private Optional<byte[]> fetch(String name, long offset, int wanted) {
         URI url = URI.create(address + "/" + name);
-        HttpResponse<byte[]> response =
+        HttpReads.Reply response =
                 passes.showingTo(url, pass -> ask(url, pass, offset, wanted), answer -> answer.statusCode() == NO_PASS);
         return switch (response.statusCode()) {
             case 206 -> Optional.of(response.body());
@@ -76,24 +67,20 @@ public record HttpArchive(String address, ArchivePasses passes) implements Archi
                 }
                 // A redirect is not followed, or an archive could aim the nodes at any address.
                 throw failure(url + " answers with the status " + response.statusCode()
-                        + response.headers()
-                                .firstValue("Location")
-                                .map(_ -> ", a redirect. Name the archive by the address that it has moved to")
-                                .orElse(""));
+                        + (response.isRedirect()
+                                ? ", a redirect. Name the archive by the address that it has moved to"
+                                : ""));
             }
         };
     }
 
-    private HttpResponse<byte[]> ask(URI url, Optional<Pass> pass, long offset, int wanted) {
-        var builder = HttpRequest.newBuilder(url)
-                .header("Range", "bytes=" + offset + "-" + (offset + wanted - 1))
-                .timeout(PATIENCE);
-        pass.ifPresent(shown -> builder.header("Authorization", "Bearer " + shown.token()));
-        HttpRequest request = builder.build();
+    private HttpReads.Reply ask(URI url, Optional<Pass> pass, long offset, int wanted) {
+        var request = new HttpGet(url);
+        request.setHeader("Range", "bytes=" + offset + "-" + (offset + wanted - 1));
+        pass.ifPresent(shown -> request.setHeader("Authorization", "Bearer " + shown.token()));
         // An error's page may be longer than what was asked for.
-        var answer = Shared.CLIENT.sendAsync(
-                request,
-                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), Math.max(wanted, 1 << 16)));
+        var answer = new FutureTask<>(() -> HttpReads.send(request, Math.max(wanted, 1 << 16)));
+        HttpReads.THREADS.execute(answer);
         try {
             return answer.get(PATIENCE.toMillis() + wanted / SLOWEST_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
@@ -104,7 +91,7 @@ public record HttpArchive(String address, ArchivePasses passes) implements Archi
             Thread.currentThread().interrupt();
             throw failure("the read was interrupted");
         } finally {
-            answer.cancel(true);
+            request.cancel();
         }
     }
 

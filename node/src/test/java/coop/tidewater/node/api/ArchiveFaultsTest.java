@@ -194,6 +194,26 @@ class ArchiveFaultsTest extends WithAnArchive {
         assertThat(begun.run(Optional.empty()).pages()).isOne();
     }
 
+    @Test
+    void alsoIfTheAuditReadsThatPageTheMomentItIsWritten() throws IOException {
+        start(new ScriptedNode());
+        postPages(1, Post.NONE);
+        passTo(Segment.BLOCKS);
+        Archiver archiver = caughtUp();
+        var heldAtWriting = new CompletableFuture<List<String>>();
+        archive.onWrite = name -> {
+            if (name.equals(ArchivedPosts.pageName(0))) {
+                heldAtWriting.complete(archive.names());
+            }
+        };
+
+        node.admitAnotherSeat();
+        node.order(List.of(node.sign(0, client.erasureOf(7).join())));
+        archiver.catchUp();
+
+        assertThat(heldAtWriting.resultNow()).anyMatch(name -> name.startsWith("epochs/"));
+    }
+
     /** As in a copy that was made while it ran. The nodes drop what it attests to. */
     @Test
     void itFillsItsHolesBeforeItFirstAttests() throws Exception {

@@ -141,6 +141,29 @@ class BucketTest {
         assertThat(requests).hasValue(1);
     }
 
+    @Test
+    void anArchiveIsFoundAtTheSecondAddressOfItsName() throws IOException {
+        URI host = serve(exchange -> answer(exchange, 206, new byte[] {7}));
+
+        assertThat(new HttpArchive("http://twice.test:" + host.getPort())
+                        .range(NAME, 0, 1)
+                        .orElseThrow())
+                .containsExactly(7);
+    }
+
+    @Test
+    void anEndlessAnswerIsCutOff() throws IOException {
+        URI host = serve(exchange -> {
+            exchange.sendResponseHeaders(206, 0);
+            while (true) {
+                exchange.getResponseBody().write(new byte[4096]);
+            }
+        });
+
+        assertThatThrownBy(() -> new HttpArchive(host.toString()).range(NAME, 0, 1))
+                .hasMessageContaining("is longer than");
+    }
+
     private static S3Store storeAt(URI endpoint) {
         return new S3Store(URI.create("s3://bucket"), Optional.of(endpoint));
     }
