@@ -6,6 +6,7 @@ import coop.tidewater.cli.demo.PidFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class PidFileTest {
@@ -29,6 +30,38 @@ class PidFileTest {
         }
         new PidFile(config).takeOver();
         assertThat(pid).hasContent(Long.toString(ProcessHandle.current().pid()));
+    }
+
+    static final class StartedByHand {
+        public static void main(String[] arguments) throws InterruptedException {
+            new PidFile(Path.of(arguments[0])).takeOver();
+            System.gc();
+            System.out.println();
+            Thread.sleep(60_000);
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aNodeThatIsKilledLeavesNoIdBehind() throws Exception {
+        Files.writeString(pid, "");
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process node = new ProcessBuilder(
+                        java,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        StartedByHand.class.getName(),
+                        config.toString())
+                .start();
+        try {
+            assertThat(node.inputReader().readLine()).isEmpty();
+            assertThat(pid).hasContent(Long.toString(node.pid()));
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+        while (Files.size(pid) > 0) {
+            Thread.sleep(10);
+        }
     }
 
     @Test

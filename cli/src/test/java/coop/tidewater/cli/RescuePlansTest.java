@@ -254,6 +254,8 @@ class RescuePlansTest {
 
         each("offer", ALL);
         plan(BEST);
+        epoch = "1";
+        assertThat(fails("endorse", STALE)).contains("is not an epoch as 'offer' prints it");
         epoch = first;
         assertThat(fails("endorse", EMPTIED)).contains("has another epoch 1");
         epoch = second;

@@ -15,6 +15,13 @@ public final class PidFile {
     /** The system knows a process's start only roughly. */
     private static final Duration START_SLACK = Duration.ofSeconds(2);
 
+    /** No hook runs after {@code kill -9}. A shell's input ends with the node, however that ends. */
+    private static final String CLEAR_AT_THE_END = """
+            trap '' HUP INT TERM
+            read -r _
+            read -r id <"$1" && [ "$id" = "$2" ] && : >"$1"
+            """;
+
     private final Path file;
 
     public PidFile(Path configFile) {
@@ -24,11 +31,17 @@ public final class PidFile {
     /** For this process, unless its node is of no local network, or is running already. */
     public void takeOver() {
         try {
-            if (Files.exists(file) && !namesItsProcess()) {
-                long own = ProcessHandle.current().pid();
-                write(own);
-                Runtime.getRuntime().addShutdownHook(new Thread(() -> clear(own)));
+            if (!Files.exists(file)) {
+                return;
             }
+            long own = ProcessHandle.current().pid();
+            if (!namesItsProcess()) {
+                write(own);
+            }
+            new ProcessBuilder("/bin/sh", "-c", CLEAR_AT_THE_END, "pid-file", file.toString(), Long.toString(own))
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

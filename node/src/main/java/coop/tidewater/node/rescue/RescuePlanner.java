@@ -66,7 +66,7 @@ record RescuePlanner(StoppedNode node, RescueFolder folder, InstantSource clock,
         check(
                 awaited.isEmpty(),
                 "the nodes " + awaited
-                        + " have not offered with their seats' keys, and may hold the only trace of a receipt. Wait for them, or name them with --without");
+                        + " have not offered with their seats' keys, and may hold the only trace of a receipt. Offers of version 1's release do not count. Wait for them, or name them with --without");
         var digests = new TreeMap<Integer, Hash>();
         offers.forEach((seat, offer) -> digests.put(seat, offer.digest()));
         digests.keySet().removeAll(absent);

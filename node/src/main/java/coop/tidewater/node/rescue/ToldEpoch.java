@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /**
  * An epoch as one operator tells the others of it, such as {@code 3:5f0c9a7be2d41c66}.
  *
- * @param mark the beginning of its identity. It may be left out, and then any epoch of that number will do
+ * @param mark the beginning of its identity. Rescues can begin several epochs of one number, so only the first may go without it
  */
 public record ToldEpoch(long number, String mark) {
     private static final int MARK_DIGITS = 16;
@@ -24,7 +24,9 @@ public record ToldEpoch(long number, String mark) {
 
     public static ToldEpoch parse(String text) {
         Matcher parts = FORM.matcher(text.toLowerCase(Locale.ROOT));
-        require(parts.matches(), text + " is not an epoch as 'offer' prints it, such as 3:5f0c9a7be2d41c66");
+        require(
+                parts.matches() && (parts.group(2) != null || text.equals("0")),
+                text + " is not an epoch as 'offer' prints it, such as 3:5f0c9a7be2d41c66");
         return new ToldEpoch(Long.parseLong(parts.group(1)), Objects.requireNonNullElse(parts.group(2), ""));
     }
 
