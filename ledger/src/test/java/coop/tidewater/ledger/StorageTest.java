@@ -11,6 +11,7 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -33,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -129,8 +131,13 @@ class StorageTest {
         for (int starts = 0; starts < 3; starts++) {
             Ledger ledger = Ledger.open(town.genesis, store, Runnable::run, everyBlock);
             for (int i = 0; i < ReceiptIndex.SEGMENTS / 2; i++) {
-                ids.add(town.order(ledger, town.action(1, new Operation.Transfer(1, 1)))
-                        .actionId(0));
+                // A segment replaces only the buckets that it uses, so one action a block would seldom show it.
+                Receipts block = town.order(
+                        ledger,
+                        Stream.generate(() -> town.action(1, new Operation.Transfer(1, 1)))
+                                .limit(16)
+                                .toArray(Action[]::new));
+                IntStream.range(0, block.size()).mapToObj(block::actionId).forEach(ids::add);
             }
             assertThat(ids).allMatch(id -> ledger.receipt(id).isPresent());
         }
