@@ -110,7 +110,10 @@ test("an outbox sends a lost action again only if all that it names is older tha
     { kind: "castBallot", space: 0n, poll: 1n, roll: 0n, choices: [0n] },
     { kind: "transfer", recipient: 2n, amount: 7n, reference: undefined },
   ];
-  const before = new Outbox(network.member("bob"), store);
+  // The lost actions get numbers far above those that the command will use after the rescue.
+  const earlier = network.member("bob");
+  await earlier.client.submit(await earlier.signAs(100n, { kind: "transfer", recipient: 2n, amount: 1n }));
+  const before = new Outbox(earlier, store);
   for (const operation of lost) await before.act(operation);
 
   await network.skipDays(0, () => rescueFrom(backup, network));
