@@ -15,6 +15,7 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
@@ -27,6 +28,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,7 +81,7 @@ final class MandateCommands {
             // has ended.
             voting.acting()
                     .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
-                            + Words.harmless(name) + "\" already");
+                            + Words.harmless(name) + "\" already. 'commons mandate cancel' ends it");
         } else if (!voting.acting().isBesideRent()
                 && Statement.of(session.client(), payer, Statement.Period.of(month), present)
                         .unopenedEntries()
@@ -92,8 +94,30 @@ final class MandateCommands {
                     + " already, or for something that this key cannot read. If that was this month's, add --from "
                     + month.plusMonths(1)
                     + ". If it was for an earlier one, add --beside-rent");
+        } else if (!voting.acting().isBesideRent() && hasSettledAnEndedRent(present, name, payee)) {
+            throw new CommandException("nothing was sent, because a monthly payment to " + AccountName.of(payee)
+                    + " that has ended is paid for " + month + ". If this one takes its place, add --from "
+                    + month.plusMonths(1) + ". If both are owed, add --beside-rent");
         }
         return from.orElse(month);
+    }
+
+    /** To the ledger, a rent under a new name is another rent. */
+    private static boolean hasSettledAnEndedRent(Reading<Account> present, String name, long payee) {
+        long timeMillis = present.block().timeMillis();
+        return present.value()
+                .filter(payer -> payer.collected()
+                        .hasBesides(
+                                payee,
+                                monthOf(timeMillis),
+                                Stream.concat(
+                                                Stream.of(name),
+                                                payer.accessAt(timeMillis)
+                                                        .monthlies()
+                                                        .map(Mandate.Monthly::name))
+                                        .map(ClaimKey::markOf)
+                                        .toList()))
+                .isPresent();
     }
 
     @Command(

@@ -51,7 +51,8 @@ record RentCollection(Acting acting, List<String> payers, boolean takesNew) {
         Owed left = readOwed();
         if (!left.payments.isEmpty()) {
             throw new CommandException(left.payments.size() + " of "
-                    + Math.max(left.payments.size(), due.payments.size()) + " payments are not proved to be made"
+                    + Math.max(left.payments.size(), due.payments.size())
+                    + " payments are not proved to be made, and the ledger still shows them as owed"
                     + left.gap().map(words -> ", and " + words).orElse(""));
         }
         left.requireOfThisMonth();

@@ -37,8 +37,9 @@ class ClaimCommandsTest {
                 network.succeeds("mandate monthly Shop alice 10 --for steward --as " + officer);
             }
             network.succeeds("mandate monthly Rent bob 100 --as alice");
+            network.succeeds("pay bob 50 --reference Rent --public --as carol");
             network.succeeds("mandate monthly Rent bob 50 --as carol --from " + first.plusMonths(1));
-            network.succeeds("pay bob 50 --reference Rent --as carol");
+            assertThat(network.fails("pay bob 20 --reference Rent --as carol")).contains("has not begun");
             for (int month = 0; month < 2; month++) {
                 for (String officer : List.of("bob", "carol")) {
                     network.succeeds("claim pay alice Shop --for steward --as " + officer);
@@ -55,11 +56,24 @@ class ClaimCommandsTest {
 
             Files.writeString(
                     network.folder.resolve("bills.csv"), "account,credits,reference\n1-95,301,Rent\n1-95,200,Rent\n");
-            assertThat(network.succeeds("pay @bills.csv --as alice")).contains("more than is left", "1 of 2 rows done");
+            assertThat(network.fails("pay @bills.csv --as alice")).contains("more than is left", "1 of 2 rows done");
             network.succeeds("mandate cancel Rent --as alice");
             assertThat(network.fails("mandate monthly Rent bob 110 --as alice")).contains("--from", "--beside-rent");
             network.succeeds("mandate monthly Rent bob 110 --beside-rent --as alice");
             assertThat(network.succeeds("claim list alice")).contains("Owed by it: 1, with 110 credits left");
+        }
+    }
+
+    @Test
+    void aRenamedRentDoesNotOweItsMonthAgain(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, false)) {
+            network.succeeds("mandate monthly Rent bob 100 --as alice");
+            network.succeeds("mandate collect alice --as bob");
+            network.succeeds("mandate monthly Garage bob 10 --as alice");
+            network.succeeds("mandate cancel Rent --as alice");
+
+            assertThat(network.fails("mandate monthly Flat bob 100 --as alice")).contains("takes its place", "--from");
+            network.succeeds("mandate monthly Flat bob 100 --beside-rent --as alice");
         }
     }
 

@@ -9,14 +9,11 @@ import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
-import coop.tidewater.protocol.history.Sealing;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.EpochId;
-import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
-import coop.tidewater.protocol.state.StateTable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -50,10 +47,7 @@ public final class LedgerView implements SealingView {
 
     @Override
     public Periods periods() {
-        State state = state();
-        return new Periods(
-                state.certified(StateTable.SEALING, 0).orElseGet(() -> Sealing.beginning(Archives.NONE, 0)),
-                number -> state.certified(StateTable.PERIODS, number).orElseThrow());
+        return state().certifiedPeriods();
     }
 
     @Override

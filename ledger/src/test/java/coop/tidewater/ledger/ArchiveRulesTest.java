@@ -69,6 +69,21 @@ class ArchiveRulesTest {
     }
 
     @Test
+    void roomComesBackThoughNobodyElseActs() {
+        fillTheRoom();
+        town.seal(ledger, new Reach(32, 1));
+        assertThat(refusal(POST)).isEmpty();
+        assertThat(town.perform(ledger, AUTHOR, POST).succeeded()).isTrue();
+        assertThat(refusal(POST)).as("until what was tallied is sealed").contains(Quota.POSTS);
+
+        town.seal(ledger, new Reach(64, 1));
+        for (int post = 0; post < 2; post++) {
+            assertThat(refusal(POST)).isEmpty();
+            assertThat(town.perform(ledger, AUTHOR, POST).succeeded()).isTrue();
+        }
+    }
+
+    @Test
     void aVoteCanDoWithoutArchivesAgain() {
         sealRequiring(1);
         list(0);

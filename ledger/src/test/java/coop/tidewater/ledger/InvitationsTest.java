@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger itself ends an invitation, whatever program holds its key. */
 class InvitationsTest {
@@ -54,6 +55,17 @@ class InvitationsTest {
                         .usage()
                         .of(Quota.MEMORY))
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-73: a steward can name any key", withExceptions = AssertionError.class)
+    void noStewardCanTakeItsCredits() {
+        town.perform(ledger, 1, new Operation.Transfer(account, 5));
+        offerAgain(Town.STEWARD, account);
+        accept(SECOND_TICKET);
+
+        assertThat(town.attempt(ledger, account, PHONE, new Operation.Transfer(Town.STEWARD, 5)))
+                .isEmpty();
     }
 
     @Test

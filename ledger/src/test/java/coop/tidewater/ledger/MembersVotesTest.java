@@ -44,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Polls, and the election of a treasury's officers. */
 class MembersVotesTest {
@@ -282,6 +283,21 @@ class MembersVotesTest {
     }
 
     @Test
+    void norVoidOneBySeatingAnEarlierVictory() {
+        long roll = adoptBylaws();
+        long spare = won(roll, slate(1, 2));
+        long earlier = won(roll, slate(1, 2));
+        town.pass(HOUR_MILLIS);
+        long members = won(roll, slate(5, 6));
+        assertThat(seat(earlier)).isEqualTo(DONE);
+        adopt(Optional.empty());
+        town.pass(HOUR_MILLIS);
+
+        assertThat(List.of(seat(members), seat(members), seat(earlier), seat(spare)))
+                .containsExactly(DONE, NOT_ELECTED, NOT_ELECTED, NOT_ELECTED);
+    }
+
+    @Test
     void noBoardPlantsAnElectionForYearsAhead() {
         makeTreasury();
         long clique = draw(1, 2);
@@ -337,6 +353,60 @@ class MembersVotesTest {
         assertThatThrownBy(() -> Board.ofOfficers(sixteen, 8)).isInstanceOf(MalformedException.class);
         assertThatThrownBy(() -> Board.ofGuardians(sixteen.subList(0, 8), 2, Duration.ofDays(1)))
                 .isInstanceOf(MalformedException.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-74: a planted election outlives a handover", withExceptions = AssertionError.class)
+    void aFormerBoardCannotTakeTheTreasuryBack() {
+        long planted = won(adoptBylaws(), slate(1, 2));
+        var handover =
+                new Operation.Vote(TREASURY, new Motion.Appoint(slate(9, 10).board()));
+        List.of(1L, 2L).forEach(officer -> perform(officer, handover));
+        town.pass(HOUR_MILLIS);
+
+        assertThat(seat(planted)).isEqualTo(NOT_ELECTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-74: a treasury keeps its own key (k-75)", withExceptions = AssertionError.class)
+    void theOldBoardsKeyLeavesWithIt() {
+        long election = won(adoptBylaws(), slate(5, 6));
+        town.pass(HOUR_MILLIS);
+        seat(election);
+
+        assertThat(Town.read(ledger, new Query.OfAccount(TREASURY))
+                        .orElseThrow()
+                        .key())
+                .isNotEqualTo(Town.keyOf(TREASURY).publicKey());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-74: an elected board is charged twice (k-101)",
+            withExceptions = AssertionError.class)
+    void seatingTakesNoMoreMemoryThanTheBylawsHold() {
+        long election = won(adoptBylaws(), slate(3, 4, 5, 6, 7));
+        town.pass(HOUR_MILLIS);
+        long before = memoryOf(TREASURY);
+        seat(election);
+
+        assertThat(memoryOf(TREASURY)).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-29: a change of keys passes for a recovery", withExceptions = AssertionError.class)
+    void aVoterCannotChangeABallotByChangingKeys() {
+        long poll = open(draw(3, 4));
+        vote(3, poll, 0);
+        SigningKey next = Town.key("next");
+        perform(3, new Operation.RotateKey(NewKey.forRotation(next, 3)));
+
+        assertThat(town.attempt(
+                        ledger,
+                        3,
+                        next,
+                        new Operation.CastBallot(SPACE, poll, poll(poll).roll(), List.of(1))))
+                .contains(ALREADY_VOTED);
     }
 
     private void makeTreasury() {

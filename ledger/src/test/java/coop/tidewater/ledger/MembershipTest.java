@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -35,6 +38,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +156,21 @@ class MembershipTest {
 
         assertThat(verdict(operator(6), new Operation.Propose(new Change.Issue(1, 1))))
                 .isEqualTo(Verdict.DONE);
+    }
+
+    @Test
+    void anOperatorWhoClosedTheAccountGetsANewOneOnReturning() {
+        enact(approved(new Change.Remove(6)));
+        var key = Town.keyOf(operator(6));
+        var wish = new Mandate.Departure(key.publicKey(), OptionalInt.empty());
+        verdict(operator(6), new Operation.Vote(operator(6), new Motion.Grant(wish)));
+        assertThat(verdict(operator(6), new Depart(operator(6), OptionalInt.empty())))
+                .isEqualTo(Verdict.DONE);
+        enact(approved(new Change.Admit(Town.candidate(6, "node"))));
+
+        long account = ledger.governance().operatorAccount(6).orElseThrow();
+        assertThat(town.attempt(ledger, account, key, new Operation.Propose(new Change.Issue(1, 1))))
+                .contains(Verdict.DONE);
     }
 
     @Test

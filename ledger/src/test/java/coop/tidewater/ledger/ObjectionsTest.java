@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Role;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one key can always do, and what it cannot do alone. */
 class ObjectionsTest {
@@ -59,6 +62,32 @@ class ObjectionsTest {
 
         assertThat(attempt(new Operation.NameReader(9, true))).contains(Verdict.NO_VOTE);
         assertThat(attempt(new Operation.NameReader(8, false))).contains(Verdict.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-73: a delay runs on in a stall (k-76)", withExceptions = AssertionError.class)
+    void anOwnerCanStillObjectAfterAStallAsLongAsTheDelay() {
+        attempt(new Operation.Vote(OWNER, new Motion.Appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY))));
+        attempt(new Operation.Recover(OWNER, NewKey.forRotation(Town.key("thief"), OWNER)));
+        town.pass(DELAY.toMillis());
+
+        assertThat(attempt(HALT)).contains(Verdict.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-28: one operation removes, and lifts a ban", withExceptions = AssertionError.class)
+    void aRemovalLiftsNoBanThatOvertookIt() {
+        long space = town.perform(ledger, 1, new Operation.CreateSpace("Hall", true))
+                .created()
+                .orElseThrow();
+        town.perform(ledger, 2, new Operation.Join(space));
+        town.perform(ledger, 1, new Operation.SetRole(space, 2, Role.MODERATOR));
+        attempt(new Operation.Join(space));
+        Action removal = town.action(1, new Operation.Expel(space, OWNER, false));
+        town.perform(ledger, 2, new Operation.Expel(space, OWNER, true));
+        town.order(ledger, removal);
+
+        assertThat(attempt(new Operation.Join(space))).contains(Verdict.BANNED);
     }
 
     private Optional<Verdict> attempt(Operation operation) {

@@ -36,13 +36,16 @@ import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every way of paying gets the same answer to whether something is owed or paid, and a refusal where the ledger does not know. */
 class OwedOrPaidTest {
@@ -301,11 +304,106 @@ class OwedOrPaidTest {
     }
 
     @Test
+    void anInvoiceThatIsCalledLikeAShortenedNamePaysNoOther() {
+        String name = "Fee…#" + HexFormat.of().toHexDigits(ClaimKey.markOf("Extra"));
+        bill(LANDLORD, TENANT, name, 20);
+        bill(LANDLORD, TENANT, "Extra", 20);
+        byHand(20, name);
+
+        assertThat(owedToLandlord().values()).map(Claim::name).containsExactly("Extra");
+    }
+
+    @Test
+    void aLongRunDoesNotPushOutTheRequestThatItsRowWouldPayAgain() {
+        payRequestsWithoutRoom(1);
+        var wages = IntStream.range(0, 40).mapToObj(each -> new Operation.Transfer(5, 1, "Wage " + each));
+        assertThat(perform(TENANT, new PaymentRun("Wages", wages.toList()).batch(0)))
+                .isEqualTo(DONE);
+
+        assertThat(byRow("Bills", 1, "No. 0")).isEqualTo(ALREADY_PAID);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-17: a forgotten request stops no row", withExceptions = AssertionError.class)
+    void norDoManyOtherRequests() {
+        payRequestsWithoutRoom(40);
+
+        assertThat(byRow("Bills", 1, "No. 0")).isNotEqualTo(DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-17: a transfer leaves no mark (k-18)", withExceptions = AssertionError.class)
+    void norIsARequestPaidAgainThatWasPaidAsVersion1Did() {
+        byHand(1, "No. 0");
+
+        assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. 0", 0)))
+                .isNotEqualTo(DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-20: only its name makes a payment a rent", withExceptions = AssertionError.class)
+    void rentThatWasPaidUnderAnotherNameIsNotCollected() {
+        grant("Rent", 30, JANUARY);
+        byHand(30, "Flat");
+
+        assertThat(collect(30, JANUARY)).isNotEqualTo(DONE);
+    }
+
+    private void payRequestsWithoutRoom(int count) {
+        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
+        for (int each = 0; each < count; each++) {
+            perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. " + each, town.nowMillis() / 1000));
+            passDays(1);
+        }
+    }
+
+    @Test
     void noMonthLapsesForWantOfRoom() {
         oweTwoYearsWithoutRoom();
         cancel("Rent");
 
         assertThat(leftToLandlord()).isEqualTo(24 * 200);
+    }
+
+    @Test
+    void norIfTheRentIsHeldFirst() {
+        holdTwoYearsWithoutRoom();
+        assertThat(withFreshKey(new Motion.Cancel("Rent"))).contains(DONE);
+
+        assertThat(leftToLandlord()).isEqualTo(24 * 200);
+        assertThat(Town.list(ledger, Sorts.HELD_THROUGH, TENANT, ClaimKey.firstOf(LANDLORD)))
+                .isEmpty();
+    }
+
+    @Test
+    void norIsOneOwedTwiceOnceItIsConfirmed() {
+        holdTwoYearsWithoutRoom();
+        assertThat(withFreshKey(new Motion.Grant(rent("Rent", 200, JANUARY).confirmedBy(FRESH.publicKey()))))
+                .contains(DONE);
+        withFreshKey(new Motion.Cancel("Rent"));
+
+        assertThat(leftToLandlord()).isEqualTo(26 * 200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-5: ten years are the most that a rent owes", withExceptions = AssertionError.class)
+    void norAfterTenYears() {
+        grant("Rent", 1, JANUARY);
+        passUntil(121);
+        cancel("Rent");
+
+        assertThat(leftToLandlord()).isEqualTo(121);
+    }
+
+    private void holdTwoYearsWithoutRoom() {
+        perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
+        oweTwoYearsWithoutRoom();
+        assertThat(vote(new Motion.Revoke(Town.keyOf(TENANT).publicKey()))).isEqualTo(DONE);
+        passUntil(26);
+    }
+
+    private Optional<Verdict> withFreshKey(Motion motion) {
+        return town.attempt(ledger, TENANT, FRESH, new Operation.Vote(TENANT, motion));
     }
 
     @Test

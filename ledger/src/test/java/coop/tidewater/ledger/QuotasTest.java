@@ -7,6 +7,7 @@ import static coop.tidewater.ledger.Town.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -37,8 +38,8 @@ class QuotasTest {
     private static final Operation PAYMENT = new Operation.Transfer(1, 1);
     private static final Operation POST = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
 
-    private final Town town = new Town();
-    private final Ledger ledger = town.open();
+    private Town town = new Town();
+    private Ledger ledger = town.open();
 
     @Test
     void anEntryNodeRefusesAtTheLimitAndTheRulesAfterAnOverdraft() {
@@ -193,7 +194,21 @@ class QuotasTest {
     }
 
     @Test
-    void aPageOfNumbersIsChargedAndProvedAndWithoutOneAnActionWaits() {
+    void aMemberWhoseCoopHasNoRoomForAPageOfNumbersGoesOnPaying() {
+        long heldBytes = leaveGapsAndNoRoom();
+
+        assertThat(town.order(ledger, numbered(100, PAYMENT)).size()).isOne();
+        assertThat(List.of(use(1), use(3))).containsExactly(UsedNumbers.Use.RETIRED, UsedNumbers.Use.FREE);
+        assertThat(coop(COOP).usage().of(Quota.MEMORY)).isEqualTo(heldBytes);
+
+        vote(COOP, Budget.BASE);
+        assertThat(town.order(ledger, numbered(200, PAYMENT)).size()).isOne();
+        assertThat(coop(COOP).usage().of(Quota.MEMORY)).isEqualTo(heldBytes + Prices.NUMBER_PAGE_BYTES);
+        assertThat(List.of(use(3), use(4))).containsExactly(UsedNumbers.Use.FREE, UsedNumbers.Use.USED);
+    }
+
+    /** Gives what the co-op holds. */
+    private long leaveGapsAndNoRoom() {
         LongStream.rangeClosed(1, UsedNumbers.MAX_RECENT_RANGES)
                 .forEach(i -> town.order(ledger, numbered(2 * i, PAYMENT)));
         // A sixteenth of the budget must be enough for a page.
@@ -201,6 +216,14 @@ class QuotasTest {
                 .forEach(i -> takesPosition(STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key("new " + i)))));
         long heldBytes = coop(COOP).usage().of(Quota.MEMORY);
         vote(COOP, Budget.BASE.withMemoryBytes(heldBytes));
+        return heldBytes;
+    }
+
+    @Test
+    void aPageOfNumbersIsChargedAndProvedAndInVersion2AnActionWaitsForOne() {
+        town = Town.inVersion(Version.SECOND);
+        ledger = town.open();
+        long heldBytes = leaveGapsAndNoRoom();
         Action scattered = numbered(100, PAYMENT);
         assertThat(town.order(ledger, scattered).size()).isZero();
         assertThat(use(1)).isEqualTo(UsedNumbers.Use.FREE);

@@ -112,6 +112,7 @@ final class RandomHistory {
                         naive.governance(),
                         page -> naive.pageList.get((int) page),
                         LedgerRules.memoryFor(action, signer),
+                        () -> false,
                         town.nowMillis(),
                         naive.version())
                 .obstacle()

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Budget;
@@ -217,6 +218,8 @@ final class Council {
                 .flatMap(records.accounts()::get)
                 .filter(account -> account.key().equals(seat.operatorKey())
                         && account.extended().isEmpty())
+                .filter(account ->
+                        !records.isSince(Version.THIRD) || (!account.isClosed() && account.coop() == seat.id()))
                 .isPresent();
         if (!sameOperator) {
             forgetOperator(seat.id());

@@ -226,7 +226,7 @@ final class DebtBook {
         }
     }
 
-    /** The name that a {@link ClaimReference} stands for. */
+    /** The long name that a {@link ClaimReference} stands for. Were it any name, one invoice could be called so that it pays another. */
     private String nameFor(long creditor, String reference) {
         settleWith(creditor);
         OptionalLong mark = isVersion2 ? OptionalLong.empty() : ClaimReference.markIn(reference);
@@ -239,7 +239,8 @@ final class DebtBook {
                                 .map(Mandate.Monthly::name),
                         claims.named(creditor, new ClaimKey(debtor, mark.getAsLong(), 0)).stream()
                                 .map(written -> written.getValue().name()))
-                .filter(name -> ClaimKey.markOf(name) == mark.getAsLong())
+                .filter(name -> ClaimKey.markOf(name) == mark.getAsLong()
+                        && !ClaimReference.of(name).equals(name))
                 .findFirst()
                 .orElse(reference);
     }

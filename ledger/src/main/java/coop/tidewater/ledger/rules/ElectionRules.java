@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Motion;
@@ -115,14 +116,32 @@ record ElectionRules(
         Constitution constitution = constitutionOf(treasury).orElse(Constitution.NONE);
         if (!poll.orElseThrow().isWonAt(nowMillis)
                 || nowMillis >= poll.orElseThrow().seatingEndsMillis()
-                || contest.term() != constitution.term()) {
+                || (contest.term() != constitution.term() && !followsTheSeated(asked, contest, constitution.term()))) {
             return Verdict.NOT_ELECTED;
         }
         accessRules.storePrepaid(
                 treasury,
                 electorate.accessOf(treasury).underElected(asked.slate().board()));
-        write(treasury, constitution.seatingUnder(contest.bylaws()));
+        long term =
+                records.isSince(Version.THIRD) ? firstTermIn(asked.space()) + asked.poll() : constitution.term() + 1;
+        write(treasury, constitution.seatingUnder(contest.bylaws(), term));
         return Verdict.DONE;
+    }
+
+    /** The same voters' later word stands. Or a board would keep an old victory unseated, to void the election that it is losing. */
+    private boolean followsTheSeated(Operation.SeatBoard asked, Poll.Contest contest, long term) {
+        long seated = term - firstTermIn(asked.space());
+        return seated >= 0
+                && seated < asked.poll()
+                && trees.of(Sorts.POLLS, asked.space())
+                        .get(seated)
+                        .flatMap(Poll::election)
+                        .filter(earlier -> earlier.bylaws().equals(contest.bylaws()))
+                        .isPresent();
+    }
+
+    private static long firstTermIn(long space) {
+        return (space + 1) << Integer.SIZE;
     }
 
     /** In the treasury's tree, and in that of the space for the voters. Without bylaws it is kept only while an election needs its term. */

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
  */
 final class PeriodRules {
     private static final int MAX_CUTS_PER_BLOCK = 64;
-    private static final int MAX_SETTLED_PER_BLOCK = 256;
 
     // An edition opens only while fewer than so many are open. So what may never be had holds up no erasure, and
     // neither holds up new history.
@@ -188,6 +187,11 @@ final class PeriodRules {
         }
     }
 
+    boolean isReleaseDue() {
+        return new Periods(sealing(), this::period)
+                .isReleaseDue(records.governance().archives());
+    }
+
     /** Erases the texts that are lost, and gives what is sealed without a break: blocks with their lines, and pages. */
     Reach settle(LongConsumer erase) {
         for (long number : sealing().open()) {
@@ -199,7 +203,7 @@ final class PeriodRules {
         Sealing sealing = sealing();
         Reach sealed = records.governance().archives().released();
         long next = Math.max(0, sealing.settled() - 1);
-        for (; next < Math.min(sealing.periods(), sealing.settled() + MAX_SETTLED_PER_BLOCK); next++) {
+        for (; next < Math.min(sealing.periods(), sealing.settled() + Periods.MAX_SETTLED_PER_BLOCK); next++) {
             Period.Span span = period(next).span();
             if (period(next).seal().isEmpty() && !span.liesWithin(sealed)) {
                 break;

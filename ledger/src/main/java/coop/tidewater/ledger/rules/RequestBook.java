@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.PaidRequests;
@@ -17,10 +18,16 @@ final class RequestBook {
     private final Trees trees;
     private final Meter meter;
 
+    /** A row's mark goes first. Forgetting it only refuses old requests, while a row would pay a forgotten request again. */
+    private final Comparator<PaidRequests.Entry> forgetting;
+
     RequestBook(Records records, Trees trees, Meter meter) {
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
+        boolean keepsRequests = records.isSince(Version.THIRD);
+        this.forgetting = Comparator.<PaidRequests.Entry, Boolean>comparing(entry -> keepsRequests && !entry.byRow())
+                .thenComparingLong(PaidRequests.Entry::madeSecond);
     }
 
     Optional<PaidRequests.Entry> find(long payer, Operation.PayRequest request) {
@@ -50,16 +57,15 @@ final class RequestBook {
         meter.holdForCoop(account.coop(), Prices.of(after) - Prices.of(before));
     }
 
-    /** Marks are hashes, so those that follow one are a fair sample, on pages that are at hand. Gives when the oldest of them was made. */
-    private static long forgetOneNear(long mark, Entries<Long, PaidRequests.Entry> paid) {
+    /** Marks are hashes, so those that follow one are a fair sample, on pages that are at hand. Gives when the forgotten one was made. */
+    private long forgetOneNear(long mark, Entries<Long, PaidRequests.Entry> paid) {
         var sample =
                 new ArrayList<>(paid.from(mark, PaidRequests.MIN_ENTRIES + 1).entries());
         if (sample.size() <= PaidRequests.MIN_ENTRIES) {
             sample.addAll(
                     paid.from(0L, PaidRequests.MIN_ENTRIES + 1 - sample.size()).entries());
         }
-        Map.Entry<Long, PaidRequests.Entry> oldest = Collections.min(
-                sample, Comparator.comparingLong(entry -> entry.getValue().madeSecond()));
+        Map.Entry<Long, PaidRequests.Entry> oldest = Collections.min(sample, Map.Entry.comparingByValue(forgetting));
         paid.remove(oldest.getKey());
         return oldest.getValue().madeSecond();
     }

@@ -227,6 +227,14 @@ class PrivateDoorTest {
     }
 
     @Test
+    void aReaderIsOutOnceTheAccountIsATreasury() {
+        done(ANN, new Operation.NameReader(EVE, true));
+        done(ANN, new Operation.Vote(ANN, new Motion.Appoint(Board.ofOfficers(trustees(), 2))));
+
+        assertForbidden(clientOf(EVE, KEY).read(new Query.OfAccount(ANN), 0));
+    }
+
+    @Test
     void aClosedSpacesPostsAreForThoseWhoAreInIt() {
         done(ANN, new Operation.CreateSpace("board", false));
         done(ANN, new Operation.Invite(1, BEN));

@@ -141,7 +141,7 @@ public sealed interface Mandate {
             return new Monthly(owners, name, recipient, amount, nextMonth);
         }
 
-        Monthly onHold() {
+        public Monthly onHold() {
             return new Monthly(key, name, recipient, amount, nextMonth, true);
         }
 

@@ -1,16 +1,44 @@
 package coop.tidewater.protocol.history;
 
+import coop.tidewater.protocol.state.Archives;
+import coop.tidewater.protocol.state.Reach;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 
 /** Finds the period that has a block, a page, a position or a line. */
 public record Periods(Sealing sealing, LongFunction<Period> records) {
+    public static final int MAX_SETTLED_PER_BLOCK = 256;
+
     /** Periods are sealed nearly in order, so a longer run of unsealed ones is the end of those that are sealed. */
     private static final int MAX_UNSEALED_RUN = 2 * Sealing.MAX_OPEN;
 
     public Period get(long number) {
         return records.apply(number);
+    }
+
+    /**
+     * Whether the next block with a position will give the co-ops room back, or settle all that one block can. Where archives are required,
+     * their attestations are such positions.
+     */
+    public boolean isReleaseDue(Archives archives) {
+        if (archives.required() > 0) {
+            return false;
+        }
+        Reach sealed = archives.released();
+        long end = sealing.settled() + MAX_SETTLED_PER_BLOCK;
+        for (long number = sealing.settled(); number < Math.min(end, sealing.periods()); number++) {
+            Period period = get(number);
+            if (period.seal().isEmpty() && !period.span().liesWithin(sealed)) {
+                return false;
+            }
+            sealed = sealed.max(new Reach(
+                    period.span().linesThrough(), period.span().through().pages()));
+            if (sealed.covers(archives.tallied()) && !archives.released().covers(sealed)) {
+                return true;
+            }
+        }
+        return end <= sealing.periods();
     }
 
     public OptionalLong withBlock(long height) {

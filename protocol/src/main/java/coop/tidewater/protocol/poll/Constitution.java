@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * A treasury's bylaws, and where its elections stand.
  *
- * @param term rises with each board that is seated, which voids all other elections
+ * @param term changes with each board that is seated. Since version 3 it names the election
  * @param busyUntilMillis when the last of its elections can no longer be seated
  * @param notBeforeMillis no election under these bylaws closes earlier. So officers cannot overtake an election with one of their own
  */
@@ -23,8 +23,8 @@ public record Constitution(Optional<Bylaws> bylaws, long term, long busyUntilMil
     }
 
     /** The bylaws under which a board is elected stand, whatever the old one has voted since. */
-    public Constitution seatingUnder(Bylaws electing) {
-        return new Constitution(Optional.of(electing), term + 1, busyUntilMillis, 0);
+    public Constitution seatingUnder(Bylaws electing, long newTerm) {
+        return new Constitution(Optional.of(electing), newTerm, busyUntilMillis, 0);
     }
 
     public static Constitution decode(Decoder in) {

@@ -84,6 +84,10 @@ public final class Sorts {
     /** Its invoices, and the refunds to it, that have ended. They stop a repeat. */
     public static final Sort<ClaimKey, Claim> SETTLED = ofClaims(35);
 
+    /** By landlord and name, the last month that was over when a rent was held, if there was no room for its claims. */
+    public static final Sort<ClaimKey, Long> HELD_THROUGH =
+            new Sort<>(36, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
+
     /** By account. Moderators and admins are among them. */
     public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
     /** By account, with the admins. */
@@ -135,6 +139,7 @@ public final class Sorts {
             DEBTS,
             OFFERS,
             SETTLED,
+            HELD_THROUGH,
             WARDS,
             RUNS,
             REQUESTS_SUMMARY,

@@ -1,0 +1,15 @@
+# k-5: Months of rent lapsed for want of room
+
+**Found by** reading, in [775](775-three-months-of-books.md). A tenant who filled the quota and then cancelled escaped the months that had no claim yet.
+
+**Cause.** A mandate owes its months without a record. When it ends or is held, each needs a claim, and those without room were dropped.
+
+**Fix,** from version 3, in `EndedRents`. Without room, a rent that ends leaves one claim for the sum, which takes less than its mandate did.
+
+That first fix left a way round: hold the rent by giving up a key, and cancel it then. A held rent keeps its months, so a sum would be owed twice. Writing its claims regardless of room would let an account grow without end. So it notes only its last month, and leaves its claims when it ends.
+
+**Tests.** `OwedOrPaidTest.noMonthLapsesForWantOfRoom` and `norIfTheRentIsHeldFirst`, both seen to fail.
+
+**Still open.** A month that nobody has touched for ten years lapses. The limit bounds the work of one action, and no other way was tried. One collection, even if it bounces, keeps the month if the tenant has room for its claim. `norAfterTenYears` is expected to fail.
+
+**k-6 is no bug.** A tenant who cancels before this month is collected does not owe it. Otherwise whoever cancels a day late would owe a month more. The members' guide now says exactly which months stay owed.

@@ -1,0 +1,13 @@
+# Leads from the test of the ledger's rules
+
+**Found by** testers, by reading.
+
+| Lead | Result |
+|---|---|
+| A former operator who had closed the account, or moved it, was seated again with it. If closed, it could not govern | From version 3 the seat gets a new account. `MembershipTest.anOperatorWhoClosedTheAccountGetsANewOneOnReturning` was seen to fail |
+| The officers of a closed treasury could still bill and grant rents | Refused from version 3. `OwedOrPaidTest.theOfficersOfAClosedTreasuryNeitherBillNorRent` was seen to fail |
+| Bylaws that end while an election can be seated keep their memory until the officers vote again | Left. That election needs the record, and no later action would be charged for removing it |
+| A forecast knows of neither a closed landlord nor a guardian's limit of wards | Left. The card that a client may read shows neither. The ledger refuses, and nothing changes |
+| Two rents of version 1 to one landlord, spelt alike but with different amounts, share their claims | Not tried |
+| Rents that a recovery ended under version 1 come back as held | Not tried. By reading, nobody can collect them, and they owe no month |
+| `mandate collect` doubts a part payment after the rent was raised | Left. It sends nothing, and names `--beside-rent` |
