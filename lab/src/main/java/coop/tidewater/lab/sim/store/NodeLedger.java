@@ -9,6 +9,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
@@ -40,7 +41,7 @@ public interface NodeLedger extends Donor, Restorable {
     /** Empty if the round's epoch has ended. */
     Optional<Head> apply(Committee committee, OrderedRound round);
 
-    Head replay(Block block);
+    Head replay(Block block, List<Event> events);
 
     void certify(CertifiedHeader block);
 

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.BlockToReplay;
 import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
@@ -237,8 +238,8 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
-    public Head replay(Block block) {
-        return headOf(ledger.replay(block));
+    public Head replay(Block block, List<Event> events) {
+        return headOf(ledger.begin(new BlockToReplay(block, events)).finish());
     }
 
     private static Head headOf(Applied applied) {

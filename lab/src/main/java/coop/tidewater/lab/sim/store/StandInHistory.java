@@ -193,7 +193,7 @@ public final class StandInHistory {
         }
 
         @Override
-        public Head replay(Block block) {
+        public Head replay(Block block, List<Event> events) {
             applied = block.header();
             return new Head(applied, rosterAfter(applied));
         }
