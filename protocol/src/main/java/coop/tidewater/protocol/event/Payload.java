@@ -95,6 +95,17 @@ public final class Payload {
         return tags;
     }
 
+    /** How many of its items begin with this byte. */
+    public int countOfKind(int kind) {
+        int found = 0;
+        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+            int length = in.varint(Item.MAX_BYTES);
+            found += length > 0 && in.peek(0) == kind ? 1 : 0;
+            in.skip(length);
+        }
+        return found;
+    }
+
     public int count() {
         return count;
     }

@@ -14,7 +14,9 @@ import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.Message;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -23,14 +25,15 @@ import java.util.OptionalLong;
  * answer is signed with a number that was drawn since the start, so the peer that passes it on can neither change it nor give an old one.
  */
 public final class Hearsay {
+    private record Route(int from, int to) {}
+
     private final Committee committee;
     private final Roster roster;
     private final Peers peers;
     private final SignatureChecks signatures;
     private final Clock clock;
 
-    /** For all peers together, since each answer costs a signature. */
-    private final TokenBucket answers = new TokenBucket();
+    private final Map<Route, TokenBucket> passedOn = new HashMap<>();
 
     private OptionalLong nonce = OptionalLong.empty();
     private long lackingMillis;
@@ -64,8 +67,7 @@ public final class Hearsay {
 
     /** Passes it on if it is for another, and says whether this node is to answer it. */
     public boolean receive(int peer, Message.Question question) {
-        return route(peer, question, question, question.asker(), question.asked())
-                && answers.take(1, clock.nowMillis(), STATUSES_PER_SECOND, STATUSES_PER_SECOND);
+        return route(peer, question, question, question.asker(), question.asked());
     }
 
     public void answer(int peer, Message.Question question, long round, Optional<SignedHeader> askersNewest) {
@@ -99,9 +101,15 @@ public final class Hearsay {
                 || !peers.get(peer).maySendQuestion(clock.nowMillis())) {
             return false;
         }
-        if (to != peers.self() && from == peer && peers.isConnected(to)) {
+        if (to != peers.self() && from == peer && peers.isConnected(to) && mayPassOn(from, to)) {
             peers.send(to, message);
         }
         return to == peers.self();
+    }
+
+    /** The next node charges it to this one, so all authors together get half of what that allows. */
+    private boolean mayPassOn(int from, int to) {
+        return passedOn.computeIfAbsent(new Route(from, to), _ -> new TokenBucket())
+                .take(1, clock.nowMillis(), STATUSES_PER_SECOND / 2.0 / roster.size(), 1);
     }
 }

@@ -53,7 +53,7 @@ public final class PollServer {
     }
 
     public void serve(int peer, Message.AskHeld ask) {
-        if (ask.epoch() != roster.epoch() || !peers.get(peer).maySendQuestion(clock.nowMillis())) {
+        if (ask.epoch() != roster.epoch() || !peers.get(peer).maySendPoll(clock.nowMillis())) {
             return;
         }
         Question question = standing.computeIfAbsent(peer, _ -> new Question());

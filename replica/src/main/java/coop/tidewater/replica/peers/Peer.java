@@ -24,6 +24,7 @@ public final class Peer {
 
     private final TokenBucket statuses = new TokenBucket();
     private final TokenBucket questions = new TokenBucket();
+    private final TokenBucket polls = new TokenBucket();
 
     boolean isConnected;
 
@@ -125,6 +126,11 @@ public final class Peer {
     /** Or an answer. Apart from its statuses, since it also passes on those of others. */
     public boolean maySendQuestion(long nowMillis) {
         return questions.take(1, nowMillis, STATUSES_PER_SECOND, SAVED_SECONDS * STATUSES_PER_SECOND);
+    }
+
+    /** Apart from its questions, of which others can cause some. */
+    public boolean maySendPoll(long nowMillis) {
+        return polls.take(1, nowMillis, STATUSES_PER_SECOND, SAVED_SECONDS * STATUSES_PER_SECOND);
     }
 
     /** The token for a status that is about to be sent. Those of one peer ascend, by steps that it cannot foresee. */

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
@@ -22,6 +23,7 @@ import coop.tidewater.replica.wire.Vouch;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The two limits on a creator's items that wait for a check, each by itself. In a flood either soon makes up for the other. */
@@ -66,6 +68,20 @@ class VouchingTest {
         assertThat(tips.mayChoose(CREATOR)).isFalse();
     }
 
+    /** Vouchers spare nobody their checks, so thousands in each event held up every ledger. */
+    @Test
+    void aCreatorThatCarriesFarMoreProofsOfForksThanThereAreSeatsIsNeitherBuiltOnNorChecked() {
+        var proof = new ForkProof(eventOf(0).signedHeader(), eventOf(1).signedHeader());
+
+        admit(eventOf(Collections.nCopies(4, proof.toItem())));
+        assertThat(tips.mayChoose(CREATOR)).isTrue();
+
+        node.called.clear();
+        IntStream.range(0, 3).forEach(more -> admit(eventOf(Collections.nCopies(2_000 + more, proof.toItem()))));
+        assertThat(tips.mayChoose(CREATOR)).isFalse();
+        assertThat(node.called).doesNotContain("check");
+    }
+
     @Test
     void anEventIsVouchedForOnlyOnceItIsBuiltOn() {
         Event checked = admit(1);
@@ -79,7 +95,10 @@ class VouchingTest {
     }
 
     private Event admit(int items) {
-        Event event = eventOf(items);
+        return admit(eventOf(items));
+    }
+
+    private Event admit(Event event) {
         graph.add(event);
         vouching.admitted(event, 0);
         vouching.sweep();
@@ -87,8 +106,12 @@ class VouchingTest {
     }
 
     private static Event eventOf(int items) {
+        return eventOf(Collections.nCopies(items, new Item(new byte[Signature.BYTES])));
+    }
+
+    private static Event eventOf(List<Item> items) {
         var blank = new byte[Signature.BYTES];
-        Payload payload = Payload.of(Collections.nCopies(items, new Item(blank)));
+        Payload payload = Payload.of(items);
         return Event.create(
                 NONE, EpochId.first(NONE), new Slot(CREATOR, 0, 0), List.of(), 0, payload, _ -> Signature.of(blank));
     }
