@@ -1,6 +1,8 @@
 package coop.tidewater.node;
 
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+import static java.lang.System.Logger.Level.ERROR;
+import static java.lang.System.Logger.Level.INFO;
 
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The one thread that touches the {@link Replica}. Each source of inputs bounds how many of its own are waiting. */
 final class ReplicaLoop implements Mesh.Listener {
+    private static final System.Logger LOG = System.getLogger(Node.class.getName());
+
     /** After this many inputs, timers get their turn and messages go out. */
     private static final int MAX_INPUTS_PER_TICK = 64;
 
@@ -47,8 +51,7 @@ final class ReplicaLoop implements Mesh.Listener {
     private final SeatWatch seats;
     private final Lifecycle lifecycle;
     private final StageMetrics stageMetrics = new StageMetrics();
-    private final ReturnLog returns =
-            new ReturnLog(line -> System.getLogger(Node.class.getName()).log(System.Logger.Level.INFO, line));
+    private final ReturnLog returns = new ReturnLog(line -> LOG.log(INFO, line));
     private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
     private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
@@ -215,10 +218,22 @@ final class ReplicaLoop implements Mesh.Listener {
             if (isStale(message, replicaClock.nowMillis() - postedMillis)) {
                 replica.counters().add(Mark.MESSAGES_SHED);
             } else {
-                tap.receive(replica, peer, message);
+                hear(replica, peer, message);
             }
             handled.run();
         });
+    }
+
+    /** The replica may be half changed by now, so the node halts all the same. But its operator must learn whose message it was. */
+    private void hear(Replica replica, int peer, Message message) {
+        try {
+            tap.receive(replica, peer, message);
+        } catch (RuntimeException failure) {
+            LOG.log(
+                    ERROR,
+                    "node " + peer + " sent the " + message.getClass().getSimpleName() + " on which this node halts");
+            throw failure;
+        }
     }
 
     /** The rounds of such gossip are over, and come more cheaply as blocks. If they are not, it is fetched like what a broken link has lost. */

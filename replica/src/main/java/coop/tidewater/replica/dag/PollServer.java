@@ -33,7 +33,12 @@ public final class PollServer {
             held = held.get(count, events.size());
             backed = backed.get(count, events.size());
             events.subList(0, count).clear();
-            firstNumber += count;
+            firstNumber = numberOf(count);
+        }
+
+        /** The peer chooses where its numbers begin, so they go round. */
+        long numberOf(int bit) {
+            return (firstNumber + bit) & Long.MAX_VALUE;
         }
     }
 
@@ -57,7 +62,7 @@ public final class PollServer {
             return;
         }
         Question question = standing.computeIfAbsent(peer, _ -> new Question());
-        if (ask.firstNumber() != question.firstNumber + question.events.size()) {
+        if (ask.firstNumber() != question.numberOf(question.events.size())) {
             question.forgetFirst(question.events.size());
             question.firstNumber = ask.firstNumber();
         }
