@@ -17,7 +17,9 @@ A restart did not set it off, nor did a pause of 4 s, in which the links kept al
 **The mend.** A node stops the pushes after a second only if its link is also congested. Otherwise it listens for two depths, by when its floor has passed the gap. And it always tries again after 30 s.
 `DistantNodesTest` fails without the first rule. `OverflowingDownlinkTest` passes unchanged. What the tries cost a link that stays thin was not measured.
 
-## Still open
+## What stayed open
+
+It is mended in [promises-2](bug-promises-2-a-distant-node-is-needed.md).
 
 With 600 ms of delay, a node seems congested just after a gap, and stops the pushes. Needed within the next 30 s, it held up the network for over 32 s, until the run ended. That case is an expected failure.
 Nodes that had rightly stopped, with 300 ms of delay, held it up for 21 s, under the second variant below.

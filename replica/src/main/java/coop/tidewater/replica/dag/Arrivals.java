@@ -1,9 +1,13 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.host.Clock;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The newest event of each creator's that has reached this node, whether or not it could be admitted yet. */
 final class Arrivals {
@@ -39,6 +43,22 @@ final class Arrivals {
             count += slot >= 0 ? 1 : 0;
         }
         return count == taken.length ? taken : Arrays.copyOf(taken, count);
+    }
+
+    /** The creators of whom an event of that round or later has come just now. */
+    long countFrom(long round) {
+        return IntStream.range(0, slots.length)
+                .filter(creator -> slots[creator] >= 0 && Slot.roundOf(slots[creator]) >= round)
+                .filter(creator -> clock.nowMillis() - millis[creator] <= LATE_MILLIS)
+                .count();
+    }
+
+    /** Whether some creator's events have just stopped coming, as they do while its connection waits for a dropped packet. */
+    boolean hasAnyFaltered() {
+        return IntStream.range(0, slots.length)
+                .filter(creator -> slots[creator] >= 0)
+                .mapToLong(creator -> clock.nowMillis() - millis[creator])
+                .anyMatch(quietMillis -> quietMillis > LATE_MILLIS && quietMillis < STUCK_MILLIS);
     }
 
     long quietMillis() {

@@ -57,6 +57,7 @@ final class MissingEvents {
     private final Clock clock;
     private final Counters counters;
     private final Fetcher<EventRequest> fetcher;
+    private final ChainPulls chains;
     private final int delayMillis;
     private final SlotTable<MissingEvent> bySlot;
     private final Map<EventRef, MissingEvent> byName = new HashMap<>();
@@ -111,6 +112,7 @@ final class MissingEvents {
                 peers,
                 clock);
         fetcher.keepTo(budget);
+        this.chains = new ChainPulls(peers, clock, this::ask);
     }
 
     void need(EventRequest request, BufferedEvent dependent, boolean isOnItsWay) {
@@ -376,6 +378,9 @@ final class MissingEvents {
                 close(missing, _ -> {});
             } else if (copy == null) {
                 pull(missing, 0);
+                if (mayPull && isAwaitedFromAfar(missing, dueRound)) {
+                    chains.askDownFrom(missing);
+                }
             } else if (mayPull && copy.round() <= dueRound) {
                 probeIfDue(missing, copy);
             }
@@ -386,6 +391,13 @@ final class MissingEvents {
                 passDown(above, copy);
             }
         }
+    }
+
+    private boolean isAwaitedFromAfar(MissingEvent missing, long dueRound) {
+        return missing.request.round() > dueRound
+                && ration.arePeersStuck()
+                && peers.link().isLagging()
+                && !tips.isForker(Slot.creatorOf(missing.request.packedSlot()));
     }
 
     /** The slot's creator may have sent this node an event that can never be admitted, and the others a sound one. */

@@ -49,6 +49,10 @@ final class PullRation {
         peersRound = round;
     }
 
+    boolean arePeersStuck() {
+        return stillMillis >= STUCK_MILLIS;
+    }
+
     boolean allows(MissingEvent missing) {
         if (!isOfLittleUse(missing.request.round())) {
             return true;
@@ -64,7 +68,7 @@ final class PullRation {
 
     private boolean isOfLittleUse(long round) {
         // The event is likely to stand in the same queue as the echoes, or to have been pruned.
-        if ((peers.link().isCongested() && stillMillis < STUCK_MILLIS) || round < peersRound - graph.depth()) {
+        if ((peers.link().isCongested() && !arePeersStuck()) || round < peersRound - graph.depth()) {
             return true;
         }
         if (stillMillis >= MOVING_MILLIS) {

@@ -13,22 +13,23 @@ import coop.tidewater.replica.peers.LinkEstimate;
  * no block gets through. So a node that is left behind on such a link follows only the blocks, which are a third shorter, until the
  * link is prompt again or its peers stop without it. Times are counted in sweeps, so a pause of this node's is none.
  *
- * <p>If it is then needed, it must pull the whole depth of the graph, which takes a round trip for each round. So a node that may be
+ * <p>If it is then needed, it must pull the whole depth of the graph, which takes several round trips. So a node that may be
  * merely distant goes on listening until the floor should have passed its gap, and never stops for good.
  */
 public final class Subscription {
     /** What the echoes show. */
     public enum Link {
         PROMPT,
-        /** They are late, but no later than usual. */
+        /** They are late, but no later than usual, or the events keep up all the same. */
         DISTANT,
         CONGESTED;
 
-        public static Link of(LinkEstimate link) {
+        /** @param areEventsComing those of a supermajority, up to the round that peers have certified */
+        public static Link of(LinkEstimate link, boolean areEventsComing) {
             if (!link.isLagging()) {
                 return PROMPT;
             }
-            return link.isCongested() ? CONGESTED : DISTANT;
+            return link.isCongested() && !areEventsComing ? CONGESTED : DISTANT;
         }
     }
 

@@ -18,9 +18,11 @@ public final class LinkEstimate {
     private double share = 1;
     private long unqueuedMillis;
     private long promptMillis;
+    private long heardUpToMillis;
 
     LinkEstimate(Clock clock) {
         this.clock = clock;
+        this.heardUpToMillis = clock.nowMillis();
     }
 
     public void configure(long bytesPerSecond) {
@@ -45,7 +47,13 @@ public final class LinkEstimate {
         if (roundTripMillis < QUEUED_MILLIS) {
             promptMillis = clock.nowMillis();
         }
+        heardUpToMillis = Math.max(heardUpToMillis, clock.nowMillis() - roundTripMillis);
         peer.sawRoundTrip(roundTripMillis);
+    }
+
+    /** When the newest status left whose echo has come. Anything else that this node has heard may be as old. */
+    public long heardUpToMillis() {
+        return heardUpToMillis;
     }
 
     /** @param hasPeers whether enough are connected for their silence to say anything about the link */

@@ -287,12 +287,19 @@ public final class Peers {
 
     /** The same without those whose ledgers are behind their logs, and without this node if it has no seat. */
     public boolean haveEnoughClaimedTheirBestHeight() {
-        return witnessesFrom(0) + (counted.creatorOf(self) >= 0 ? 1 : 0) >= counted.supermajority();
+        return count(counted(), Peers::hasItsBestHeight) + (counted.creatorOf(self) >= 0 ? 1 : 0)
+                >= counted.supermajority();
     }
 
-    /** How many peers know what they have signed, are not behind their logs, and claim that height at least. */
-    public int witnessesFrom(long height) {
-        return count(counted(), peer -> peer.witness == Message.Witness.YES && peer.height >= height);
+    /** How many peers know what they have signed, are not behind their logs, listen to events, and claim that height at least. */
+    public int signersFrom(long height) {
+        return count(
+                counted(),
+                peer -> hasItsBestHeight(peer) && peer.listening != Message.Listening.NO && peer.height >= height);
+    }
+
+    private static boolean hasItsBestHeight(Peer peer) {
+        return peer.witness == Message.Witness.YES && peer.height >= 0;
     }
 
     public void sweep() {

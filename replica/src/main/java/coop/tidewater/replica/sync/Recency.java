@@ -18,14 +18,17 @@ final class Recency {
     private long levelMillis = Long.MIN_VALUE;
     private boolean isRecent;
 
-    /** @param honestHeight negative while it is unknown */
-    void sweep(long nowMillis, long honestHeight, long ownHeight) {
+    /**
+     * @param heardMillis when the network is known to have stood there. Behind a thin link that is long before the news comes
+     * @param honestHeight negative while it is unknown
+     */
+    void sweep(long nowMillis, long heardMillis, long honestHeight, long ownHeight) {
         if (honestHeight >= 0) {
             // A loss of power can take blocks from all peers.
             while (!ahead.isEmpty() && ahead.getLast().height >= honestHeight) {
                 ahead.removeLast();
             }
-            ahead.addLast(new Sighting(nowMillis, honestHeight));
+            ahead.addLast(new Sighting(heardMillis, honestHeight));
         }
         while (!ahead.isEmpty() && ahead.getFirst().millis < nowMillis - RECENT_LAG_MILLIS) {
             ahead.removeFirst();

@@ -23,14 +23,14 @@ class RecencyTest {
 
     @Test
     void aPauseCountsOnlyIfTheNetworkHasMoved() {
-        recency.sweep(0, 5, 5);
-        recency.sweep(60_000, 5, 5);
+        recency.sweep(0, 0, 5, 5);
+        recency.sweep(60_000, 60_000, 5, 5);
         assertThat(recency.isRecent()).isTrue();
 
-        recency.sweep(120_000, 60, 5);
+        recency.sweep(120_000, 120_000, 60, 5);
         assertThat(recency.isRecent()).isFalse();
 
-        recency.sweep(120_100, 5, 5);
+        recency.sweep(120_100, 120_100, 5, 5);
         assertThat(recency.isRecent())
                 .as("once the peers have lost those blocks")
                 .isTrue();
@@ -39,7 +39,7 @@ class RecencyTest {
     private boolean isRecentWhenBehindBy(double shareOfLimit, int blockMillis) {
         for (long end = nowMillis + 3 * RECENT_LAG_MILLIS; nowMillis < end; nowMillis += SWEEP_MILLIS) {
             long ledgerMillis = nowMillis - (long) (shareOfLimit * RECENT_LAG_MILLIS);
-            recency.sweep(nowMillis, nowMillis / blockMillis, ledgerMillis / blockMillis);
+            recency.sweep(nowMillis, nowMillis, nowMillis / blockMillis, ledgerMillis / blockMillis);
         }
         return recency.isRecent();
     }
