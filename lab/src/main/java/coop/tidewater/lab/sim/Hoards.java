@@ -38,6 +38,10 @@ record Hoards(List<Integer> nodes, List<Integer> victims, int layers, int payloa
     private static final long BEAT_MICROS = Micros.ofMillis(100);
     private static final int MAX_SILENT_BEATS = 25;
     private static final int LONGEST_POST_BYTES = 16_000;
+
+    /** More than a run has besides its cast: those of hostile members and of operators. */
+    private static final int LATER_ACCOUNTS = 10_000;
+
     private static final Conditions FAST_LINK = Conditions.TARGET.withLoss(0).withUplink(10_000);
 
     @Override
@@ -61,7 +65,7 @@ record Hoards(List<Integer> nodes, List<Integer> victims, int layers, int payloa
             return;
         }
         Insider front = gang.getLast().insider;
-        Payload payload = filler(front, 2L * world.plan().population().people());
+        Payload payload = filler(front, nobodyIn(world));
         long bytes = (long) gang.size()
                 * layers
                 * (payload.sizeBytes() + 32L * front.roster().size());
@@ -76,6 +80,11 @@ record Hoards(List<Integer> nodes, List<Integer> victims, int layers, int payloa
                     world,
                     () -> hoard.leadInAt(world.highestRound() + 1, 10 * MAX_SILENT_BEATS));
         }
+    }
+
+    /** A simulated signature can be forged, so the filler would use up a number of any account that exists. */
+    static long nobodyIn(World world) {
+        return (long) world.cast().accounts() + LATER_ACCOUNTS;
     }
 
     private static void after(long micros, World world, Runnable step) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.sim.RandomPlan.Edition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds of journal/882. A seed's run changes with the code, so one that passes may only have missed its bug. */
 @Tag("long")
@@ -26,7 +25,6 @@ class OpenSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "882: a fault of the simulator", withExceptions = AssertionError.class)
     void seed3008498AHoardSignsForNoProbe() {
         passes(3_008_498);
     }
