@@ -130,8 +130,8 @@ public final class ForkDetector {
         }
     }
 
-    /** The peer claims nothing of these forkers until it has seen their proofs. Many may show it some at once, so each shows few. */
-    void showSome(int peer, BitSet creators) {
+    /** Until the peer has seen their proofs, it builds on these forkers and claims nothing of them. Many show it some at once, so each shows few. */
+    public void showSome(int peer, BitSet creators) {
         var some = new ArrayList<>(creators.stream()
                 .mapToObj(forkers::get)
                 .filter(forker -> clock.nowMillis() - forker.millis > LATE_MILLIS)

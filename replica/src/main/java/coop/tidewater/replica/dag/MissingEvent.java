@@ -26,6 +26,9 @@ final class MissingEvent {
     /** The peers that should hold it, having sent a descendant or listed one as a tip. */
     final BitSet holders = new BitSet();
 
+    /** Those of them that have named it themselves. The others were passed down from what waits for it. */
+    final BitSet namers = new BitSet(0);
+
     final BitSet asked = new BitSet(0);
 
     /** Whether a dependent has left the buffer. Its memory counts against nobody now, so it must be let go. */

@@ -25,6 +25,7 @@ import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * trip or more, and nearly everything that follows descends from what it carried. So a missing parent is asked for almost at once.
  *
  * <p>Whoever honestly holds an event holds its ancestors. So holders are passed down, through the buffer, to what is really
- * missing, and a liar that was first to send an event cannot hide who else has its parents.
+ * missing, and a liar that was first to send an event cannot hide who else has its parents. They are not passed through a
+ * forker's slot: the event in the buffer may be a decoy, and an honest peer would be asked for ancestors that do not exist.
  */
 final class MissingEvents {
     private final Roster roster;
@@ -78,6 +80,8 @@ final class MissingEvents {
 
     /** By creator, when another event may be pulled that would prove a fork. */
     private final long[] proofMillis;
+
+    private int knownForkers;
 
     /** @param needsAPermit whether an event would be a second in its slot, and no honest node is known to back it */
     MissingEvents(
@@ -219,6 +223,7 @@ final class MissingEvents {
         BitSet known = missing.holders;
         boolean isNews = !known.get(node) && known.cardinality() <= roster.tolerated();
         known.set(node);
+        missing.namers.set(node);
         if (isNews && !buffered.at(missing.request.packedSlot()).isEmpty()) {
             withNews.add(missing);
         }
@@ -344,13 +349,28 @@ final class MissingEvents {
 
     /** One step down. It stops at what more peers hold than can be lying, which is nearly everything. */
     private void passDown(MissingEvent above, BufferedEvent copy) {
+        withNews.remove(above);
+        if (!namesOneEvent(above)) {
+            return;
+        }
         for (MissingEvent below : copy.awaited) {
             if (below.isOpen && addUpToAnHonestOne(above.holders, below.holders)) {
                 withNews.add(below);
                 fetcher.hurry(below.request);
             }
         }
-        withNews.remove(above);
+    }
+
+    /** Holders may have gone through a forker's slots before the fork was proved. So all are passed down anew, from the top. */
+    private void takeHoldersBack() {
+        knownForkers = tips.forkerCount();
+        withNews.clear();
+        rota.all()
+                .sorted(Comparator.comparingLong(missing -> -missing.request.round()))
+                .forEachOrdered(missing -> {
+                    missing.holders.and(missing.namers);
+                    withNews.add(missing);
+                });
     }
 
     private boolean addUpToAnHonestOne(BitSet news, BitSet known) {
@@ -367,6 +387,9 @@ final class MissingEvents {
      * @param dueRound the highest that could be admitted now. It is no wonder that an event above it waits
      */
     void sweep(boolean mayPull, long dueRound) {
+        if (knownForkers < tips.forkerCount()) {
+            takeHoldersBack();
+        }
         for (MissingEvent missing : rota.next()) {
             BufferedEvent copy = copyOf(missing);
             if (missing.hasLostADependent) {

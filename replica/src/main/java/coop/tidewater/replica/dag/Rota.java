@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.EVENTS_PER_SWEEP;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /** Things that are looked at in turn, so many at a time. However many there are, one look takes no longer. */
 final class Rota<T> {
@@ -16,6 +17,10 @@ final class Rota<T> {
 
     void remove(T member) {
         members.remove(member);
+    }
+
+    Stream<T> all() {
+        return members.stream();
     }
 
     /** A copy of those whose turn it is. */

@@ -143,7 +143,7 @@ public final class Tips {
     }
 
     /** A copy. */
-    BitSet forkers() {
+    public BitSet forkers() {
         return (BitSet) forkers.clone();
     }
 

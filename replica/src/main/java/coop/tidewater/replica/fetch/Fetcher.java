@@ -15,9 +15,11 @@ import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.Reputation;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -73,8 +75,8 @@ public final class Fetcher<K> {
         int window = policy.firstWindow;
         int awaited;
 
-        /** The requests that wait for room in its window. */
-        int queued;
+        /** The requests that wait for room in its window. They get it in turn. */
+        final NavigableSet<Request> queue = new TreeSet<>(Comparator.comparingLong(request -> request.turn));
 
         /** Also counts what was given up on: a late answer is still taken, or a thin link would never get one. */
         long unanswered;
@@ -100,6 +102,9 @@ public final class Fetcher<K> {
         long askedMillis;
         int tries;
 
+        /** Its place in any queue, which it keeps until it is asked for. Zero before it has had to wait. */
+        long turn;
+
         @Nullable
         Source asked;
 
@@ -124,8 +129,13 @@ public final class Fetcher<K> {
     private final NavigableSet<Request> schedule =
             new TreeSet<>(Comparator.comparingLong((Request request) -> request.dueMillis)
                     .thenComparingLong(request -> request.number));
+
+    /** Those that may have room for the first in their queues. */
+    private final SequencedSet<Source> freed = new LinkedHashSet<>();
+
     private Budget budget = Budget.UNLIMITED;
     private long requestsMade;
+    private long turnsGiven;
 
     /**
      * Among the seated peers.
@@ -201,10 +211,10 @@ public final class Fetcher<K> {
         return requests.size();
     }
 
-    /** Whether the item would be asked for at once, and overtake none. Those that wait for room get it in no order. */
+    /** Whether the item would be asked for at once, and overtake none. */
     public boolean hasRoomFor(K item) {
         Predicate<Peer> holders = holdersOf.apply(item);
-        return sources.values().stream().allMatch(source -> source.queued == 0)
+        return sources.values().stream().allMatch(source -> source.queue.isEmpty())
                 && among.get().stream().anyMatch(holders.and(peer -> hasRoom(peer) && !isSuspect(peer)));
     }
 
@@ -276,14 +286,31 @@ public final class Fetcher<K> {
 
     /** Asks for what is due, and returns when the next item will be. */
     public long tick() {
-        for (int left = FETCHES_PER_TICK;
-                left > 0 && !schedule.isEmpty() && schedule.first().dueMillis <= clock.nowMillis();
-                left--) {
-            Request request = schedule.first();
-            giveUpOn(request);
+        for (int left = FETCHES_PER_TICK; left > 0 && takeNext() instanceof Request request; left--) {
+            release(request);
             reschedule(request, Math.max(1, tryAgain(request)));
         }
+        if (!freed.isEmpty()) {
+            return clock.nowMillis();
+        }
         return schedule.isEmpty() ? Long.MAX_VALUE : schedule.first().dueMillis;
+    }
+
+    /** Room goes to the request that has waited longest for it, and not back to the one that has just failed. */
+    private @Nullable Request takeNext() {
+        Request due = schedule.isEmpty() || schedule.first().dueMillis > clock.nowMillis() ? null : schedule.first();
+        if (due != null && due.asked != null) {
+            giveUpOn(due);
+        } else if (due != null && due.queuedFor != null) {
+            freed.add(due.queuedFor);
+        }
+        for (; !freed.isEmpty(); freed.removeFirst()) {
+            Source source = freed.getFirst();
+            if (!source.queue.isEmpty() && hasRoom(source.peer)) {
+                return source.queue.first();
+            }
+        }
+        return due;
     }
 
     private void giveUpOn(Request request) {
@@ -320,19 +347,23 @@ public final class Fetcher<K> {
         return Math.clamp(clock.nowMillis() - request.wantedMillis, SWEEP_MILLIS, STALL_MILLIS);
     }
 
-    /** However many wait for a peer, together they look for room only about as often as it has any. */
+    /** However many wait for a peer, together they look for another only about as often as it has room. */
     private long queue(Source busy, Request request) {
         request.queuedFor = busy;
-        busy.queued++;
+        request.turn = request.turn == 0 ? ++turnsGiven : request.turn;
+        busy.queue.add(request);
         if (isSuspect(busy.peer)) {
             tried(request, busy.peer);
         }
-        return random.nextLong(1 + busy.answerMillis() * Math.ceilDiv(busy.queued, 2 * busy.window));
+        // Room in a window is handed on, but a budget that has refilled is found only by looking.
+        int looks = busy.awaited < busy.window ? 2 * busy.window : busy.window;
+        return random.nextLong(1 + busy.answerMillis() * Math.ceilDiv(busy.queue.size(), looks));
     }
 
     private long ask(Peer peer, Request request) {
         Source source = sourceOf(peer);
         request.asked = source;
+        request.turn = 0;
         request.askedMillis = clock.nowMillis();
         source.awaited++;
         budget.asked(peer.id);
@@ -372,16 +403,17 @@ public final class Fetcher<K> {
 
     private double cost(Peer peer) {
         Source source = sourceOf(peer);
-        return (source.answerMillis() + 1) * (1 + (double) (source.awaited + source.queued) / source.window);
+        return (source.answerMillis() + 1) * (1 + (double) (source.awaited + source.queue.size()) / source.window);
     }
 
     private void release(Request request) {
         if (request.asked != null) {
             request.asked.awaited--;
+            freed.add(request.asked);
             request.asked = null;
         }
         if (request.queuedFor != null) {
-            request.queuedFor.queued--;
+            request.queuedFor.queue.remove(request);
             request.queuedFor = null;
         }
     }

@@ -20,11 +20,14 @@ import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventBufferTest {
     private static final int SEATS = 4;
@@ -64,6 +67,42 @@ class EventBufferTest {
 
         assertThat(parts.sentTo(1, Message.Pull.class))
                 .anyMatch(pull -> pull.wants().contains(EventRequest.parentsOf(early.ref())));
+    }
+
+    /** The honest peer holds another event in the decoy's slot. Its one useful pull once waited behind all the made-up ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000, 3_000, 10_000})
+    void theAncestorsOfADecoyAreNotAskedOfAPeerThatBuiltOnItsRival(int unprovedMillis) {
+        int top = 40;
+        parts.growTo(top);
+        Event decoy = null;
+        for (int round = 1; round <= top; round++) {
+            var parents = new ArrayList<>(decoy == null ? List.of() : List.of(decoy.ref()));
+            for (int creator = 0; creator < LIAR; creator++) {
+                parents.add(new EventRef(new Slot(creator, round - 1, 0), Hash.ZERO));
+            }
+            decoy = event(new Slot(LIAR, round, 0), parents);
+            buffer.receive(LIAR, CompactEvent.whole(decoy));
+        }
+        Event child = parts.make(1, top + 1, parts.make(LIAR, top));
+        node.peers.disconnected(LIAR);
+        buffer.receive(1, CompactEvent.bare(child));
+        sweepFor(unprovedMillis);
+        parts.showAForkBy(LIAR);
+
+        node.sent.clear();
+        sweepFor(Tuning.STUCK_MILLIS);
+
+        assertThat(parts.sentTo(1, Message.Pull.class))
+                .anyMatch(pull -> pull.wants().contains(EventRequest.parentsOf(child.ref())));
+    }
+
+    private void sweepFor(int millis) {
+        for (int passed = 0; passed < millis; passed += Tuning.SWEEP_MILLIS) {
+            node.pass(Tuning.SWEEP_MILLIS);
+            buffer.sweep(true);
+            buffer.tick(true);
+        }
     }
 
     /** It has an old self-parent, and waits for an event of seat 2, which has made none since round 0. */

@@ -118,6 +118,17 @@ class FetcherTest {
         assertThat(visits).isLessThan(20 * asks.size());
     }
 
+    /** Failed requests once took their places again at once, while the others looked for room at random times. */
+    @Test
+    void aPeerIsAskedForAllThatWaitsBeforeAnythingASecondTime() {
+        List<String> items =
+                IntStream.range(0, 50).mapToObj(item -> "item " + item).toList();
+        items.forEach(item -> want(item, 1));
+        run(120_000);
+
+        assertThat(asks).filteredOn(ask -> ask.peer() == 1).map(Ask::item).startsWith(items.toArray(String[]::new));
+    }
+
     @Test
     void aNewHolderDoesNotWaitBehindASlowOne() {
         want("item", 1);
