@@ -33,6 +33,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -243,6 +246,34 @@ class MoveTest {
 
         awaitOutput(LAGGARD, "under version 2");
         assertThat(old.node(LAGGARD).outputFile()).content().doesNotContain("fetched the last blocks");
+    }
+
+    @Test
+    void aPeerThatGivesThemSlowlyLosesItsTurn() throws Exception {
+        unpack(Moment.VOTED);
+        var asked = new CopyOnWriteArrayList<Integer>();
+        List.of(0, 1).forEach(id -> startSlowIfAskedFirst(id, asked));
+        startProcess(LAGGARD);
+
+        awaitOutput(LAGGARD, "fetched the last blocks");
+        assertThat(asked).contains(0, 1);
+    }
+
+    private void startSlowIfAskedFirst(int id, List<Integer> asked) {
+        running.push(Node.start(old.config(id), false, new Tap() {
+            @Override
+            public void receive(Replica replica, int peer, Message message) {
+                if (message instanceof Message.AskSkipped && peer == LAGGARD) {
+                    asked.add(id);
+                    if (asked.getFirst() == id) {
+                        new CompletableFuture<Boolean>()
+                                .completeOnTimeout(true, 700, TimeUnit.MILLISECONDS)
+                                .join();
+                    }
+                }
+                replica.receive(peer, message);
+            }
+        }));
     }
 
     private void startWithoutOldBlocks(int id) {

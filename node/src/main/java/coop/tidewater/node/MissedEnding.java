@@ -29,6 +29,7 @@ final class MissedEnding {
 
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
     private static final Duration ASKING_PERIOD = Duration.ofMillis(200);
+    private static final Duration SLOW_ANSWER = Duration.ofMillis(500);
     private static final Duration WARNING_PERIOD = Duration.ofSeconds(10);
 
     private final V1Ledger ledger;
@@ -62,11 +63,17 @@ final class MissedEnding {
         }
         while (height() < end) {
             long next = height() + 1;
+            long askedNanos = System.nanoTime();
             Optional<Block> block = peers.ask(
                     new Message.AskSkipped(next),
                     Block::decode,
                     given -> given.header().height() == next && history.certifies(given));
             if (block.isPresent()) {
+                // Or a liar could keep its turn, and spin out every block.
+                if (System.nanoTime() - askedNanos > SLOW_ANSWER.toNanos()) {
+                    peers.turnToAnother();
+                    Thread.sleep(ASKING_PERIOD);
+                }
                 if (!take(block.get(), history)) {
                     return;
                 }
