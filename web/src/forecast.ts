@@ -87,10 +87,10 @@ export function forecastFrom(
     return account && { number, account, access: accessOf(account, time) };
   };
   const [own, ward] = [party(signer), party(wardOf(signer, change))];
-  if (!ward) return describe(accessOf({ key }, time), "no such account");
-  if (!own) return describe(ward.access, "no vote");
+  if (!ward) return describe(version, accessOf({ key }, time), "no such account");
+  if (!own) return describe(version, ward.access, "no vote");
   if (change.kind === "addKey" || change.kind === "rotateKey") {
-    return describe(ward.access, changeKeys({ ...own, key }, change.newKey.key, change.kind === "rotateKey"));
+    return describe(version, ward.access, changeKeys({ ...own, key }, change.newKey.key, change.kind === "rotateKey"));
   }
   const motion = asMoved(
     ward.access,
@@ -98,14 +98,17 @@ export function forecastFrom(
   );
   const next = vote({ time, version, accessOf: (number) => party(number)?.access }, { ...own, key }, ward, motion);
   const waits = typeof next !== "string" && motion.kind !== "halt" && next.votes.some(isFor(motion));
-  return describe(ward.access, next, waits ? motion : undefined);
+  return describe(version, ward.access, next, waits ? motion : undefined);
 }
 
 const wardOf = (signer: bigint, change: AccessChange) => ("account" in change ? change.account : signer);
 
-function describe(before: Access, result: Access | Verdict, waiting?: Motion): Forecast {
+function describe(version: bigint, before: Access, result: Access | Verdict, waiting?: Motion): Forecast {
   const [verdict, next] = typeof result === "string" ? [result, before] : (["done", result] as const);
-  const finished = waiting ? carrying(next, waiting) : next;
+  const carried = waiting ? carrying(next, waiting) : next;
+  // In version 1, a mandate ends with the key that granted it.
+  const ending = before.mandates.filter(({ key }) => version === 1n && !hasKey(carried, key)).map(nameOf);
+  const finished = { ...carried, mandates: carried.mandates.filter((each) => !ending.includes(nameOf(each))) };
   const leads = waiting && next.pending && isFor(waiting)(next.pending);
   const trusteesOf = ({ board }: Access) => board.trustees.map(({ account }) => account);
   const removedKeys = before.keys.filter((each) => !hasKey(finished, each));

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
@@ -43,12 +44,24 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
             return refused(Verdict.NO_VOTE, before);
         }
         var voter = new Voter(electorate, signer, key);
-        return switch (change) {
+        Forecast forecast = switch (change) {
             case Operation.AddKey(NewKey added) -> immediate(before, voter.addKey(added.key()));
             case Operation.RotateKey(NewKey next) -> immediate(before, voter.rotateKey(next.key()));
             case Operation.Vote vote -> ofVote(voter, ward, vote.motion());
             case Operation.Recover recover -> ofVote(voter, ward, recover.motion());
         };
+        return electorate.version() == Version.FIRST ? forecast.inVersion1() : forecast;
+    }
+
+    /** There, a mandate ends with the key that granted it. */
+    private Forecast inVersion1() {
+        Access left = finished;
+        for (Mandate mandate : before.mandates()) {
+            if (!finished.keys().contains(mandate.key())) {
+                left = left.withMandate(mandate.name(), Optional.empty());
+            }
+        }
+        return new Forecast(verdict, when, before, when == When.AT_ONCE ? left : next, left);
     }
 
     private static Forecast ofVote(Voter voter, long ward, Motion asked) {
