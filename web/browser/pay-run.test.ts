@@ -39,6 +39,16 @@ test("two treasurers pay a run once, and a payee has a receipt for their own row
   expect(await network.commons("verify", receipt)).toContain("as row 601 of the run");
 });
 
+test("a run that version 1 began without its references is finished from the same rows", async ({ network }) => {
+  const alice = network.member("alice");
+  const row = { recipient: CAROL, amount: 1n };
+  await alice.act(new PaymentRun("wages", Array(300).fill(row)).batch(0));
+
+  await payRun(alice, new PaymentRun("wages", Array(300).fill({ ...row, reference: "May" })));
+
+  expect((await alice.client.read(queries.account(CAROL))).value?.balance).toBe(1300n);
+});
+
 /** The page and the command write the same files, but for the moment at which they end. */
 async function expectTheCommandsFiles(bob: Person, network: Network): Promise<void> {
   await network.commons("pay", "bob", "3", "--as", "steward", "--reference", '=1+1, "<b>" & ü');

@@ -96,6 +96,7 @@ export {
   payRun,
   progressOf,
   RunRefused,
+  runAsKnown,
   skippedRows,
   unpaidRows,
   whySkipped,

@@ -13,6 +13,7 @@ import {
   queries,
   type Row,
   RunRefused,
+  runAsKnown,
   spendable,
   unpaidRows,
   whySkipped,
@@ -97,8 +98,10 @@ function Payees({ session, rows, payer }: { session: Session; rows: readonly Row
 /** The run is made from the officer's own copy of the rows, so two votes add up only if their files agree. */
 export function ApproveRun({ session, account }: Governed) {
   const review = async (field: Fields, data: FormData) => {
-    const run = await runIn(session, field, data);
-    const { value: known, accountCount } = await session.connection.read(queries.run(account, run.id.name));
+    const asked = await runIn(session, field, data);
+    const { value: known, accountCount } = await session.connection.read(queries.run(account, asked.id.name));
+    const { access, record } = await session.read(account);
+    const run = runAsKnown(asked, known, access);
     const progress = known && progressOf(known);
     if (progress && (progress.paid === progress.rows || !equal(known.id.root, run.id.root))) {
       throw new RangeError(
@@ -107,7 +110,6 @@ export function ApproveRun({ session, account }: Governed) {
     }
     const stray = run.rows.find(({ recipient }) => recipient >= accountCount);
     if (stray) throw new RangeError(`There is no account ${accountName(stray.recipient)}.`);
-    const { access, record } = await session.read(account);
     const mandate = {
       kind: "forRun",
       key: access.keys[0] as Uint8Array,

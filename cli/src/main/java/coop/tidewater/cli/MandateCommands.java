@@ -137,7 +137,16 @@ final class MandateCommands {
             Optional<RunRecord> begun = session.read(
                             new Query.OfRun(voting.ward(), asked.id().name()))
                     .value();
-            PaymentRun run = Version1Forms.ifNeeded(asked, session.client().verifier());
+            PaymentRun run = Version1Forms.ifNeeded(asked, session.client().verifier())
+                    .asKnown(Stream.concat(
+                            begun.stream().map(RunRecord::id),
+                            session.access(voting.ward()).runs()));
+            if (!run.id().equals(asked.id())) {
+                voting.acting()
+                        .home()
+                        .warn(
+                                "this run goes without the sheet's references, as in version 1, so its rows will show its name instead");
+            }
             begun.filter(known -> known.unpaid().isEmpty() || !known.id().isSameAs(run.id()))
                     .ifPresent(known -> {
                         throw new CommandException(String.format(

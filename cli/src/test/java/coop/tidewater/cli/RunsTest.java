@@ -145,6 +145,37 @@ class RunsTest {
     }
 
     @Test
+    void votesOnOneSheetAddUpThoughOnlyOneSawItsReferences() throws IOException {
+        write("wages.csv", "account,credits,note\n1-95,3,May");
+        network.succeeds("access officers bob carol --as alice");
+        network.succeeds("mandate run @wages.csv --run May --for alice --as bob");
+
+        write("wages.csv", "account,credits,reference\n1-95,3,May");
+        network.succeeds("mandate run @wages.csv --run May --for alice --as carol");
+
+        assertThat(network.succeeds("pay @wages.csv --as alice --run May")).contains("1 of 1 rows done");
+    }
+
+    @Test
+    void officersApproveTheRestOfARunThatWasBegunWithoutItsReferences() throws IOException {
+        write("wages.csv", "account,credits,reference" + "\n1-95,1,May".repeat(300));
+        var begun = Sheet.ofPayments(network.folder.resolve("wages.csv"), Dialect.of(Unit.CREDITS))
+                .asRun("May")
+                .withoutReferences();
+        try (var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            var alice = client.member(0, network.wallet().key("alice").secret()).join();
+            client.submit(alice.sign(begun.batch(0))).join();
+        }
+        network.succeeds("access officers bob carol --as alice");
+
+        network.succeeds("mandate run @wages.csv --run May --for alice --as bob");
+        network.succeeds("mandate run @wages.csv --run May --for alice --as carol");
+
+        assertThat(network.succeeds("pay @wages.csv --as alice --run May"))
+                .contains("was begun before", "300 of 300 rows done");
+    }
+
+    @Test
     void aPayRunDoesNotWipeOutAnEnrolmentOfTheSameName() throws IOException {
         write("new.csv", "code\n" + NewKey.forEnrolment(SigningKey.generate()).code());
         network.succeeds("enrol @new.csv --as steward --run May");

@@ -135,7 +135,7 @@ public final class RunPayer {
         long balance = account.value().map(Account::spendable).orElse(0L);
         Optional<Access> access =
                 account.value().map(found -> found.accessAt(account.block().timeMillis()));
-        run = access.flatMap(this::asApproved).orElse(run);
+        run = run.asKnown(access.stream().flatMap(Access::runs));
         long approved = access.map(this::approvedCredits).orElse(0L);
         RunRecord record = record();
         OptionalInt rent = access.isPresent() && record.paidRows() == 0 && !isBesideRent
@@ -240,14 +240,6 @@ public final class RunPayer {
             listener.progress(paidRows);
             Thread.sleep(ThreadLocalRandom.current().nextLong(YIELD_MILLIS, 3 * YIELD_MILLIS));
         }
-    }
-
-    /** Officers who used version 1 have approved the rows without their references. */
-    private Optional<PaymentRun> asApproved(Access access) {
-        return access.board().areOfficers() && access.approvalOf(run.id()).isEmpty()
-                ? Optional.of(run.withoutReferences())
-                        .filter(bare -> access.approvalOf(bare.id()).isPresent())
-                : Optional.empty();
     }
 
     private long approvedCredits(Access access) {

@@ -4,6 +4,7 @@ import coop.tidewater.protocol.crypto.MerkleTree;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** All the rows of a pay run, cut into its batches. Any thread may use it. */
 public final class PaymentRun {
@@ -39,6 +40,16 @@ public final class PaymentRun {
                 rows.stream()
                         .map(row -> new Operation.Transfer(row.recipient(), row.amount()))
                         .toList());
+    }
+
+    /** Without its references, if the first of those that is this run in either form is so. Version 1 began it, or took votes on it. */
+    public PaymentRun asKnown(Stream<RunId> known) {
+        return known.filter(other -> other.rows() == id.rows())
+                .flatMap(other -> other.isSameAs(id)
+                        ? Stream.of(this)
+                        : Stream.of(withoutReferences()).filter(bare -> other.isSameAs(bare.id)))
+                .findFirst()
+                .orElse(this);
     }
 
     public Operation.PayBatch batch(int index) {
