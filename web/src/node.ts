@@ -48,12 +48,23 @@ export class NodeLink {
   }
 
   /** The same, for replies that need no block. */
-  replies(requests: readonly Request[], attempt: Try): Promise<LooseClaim[]> {
-    return this.visit.run((pass) => this.#exchange(requests, attempt, pass), {
+  async replies(requests: readonly Request[], attempt: Try): Promise<LooseClaim[]> {
+    const claims = await this.visit.run((pass) => this.#exchange(requests, attempt, pass), {
       account: requests[0] && accountOf(requests[0]),
       needsPass: areReads(requests),
       provedTime: () => this.#provedTime(attempt.signal),
     });
+    for (const { anchor } of claims) {
+      if (anchor && this.verifier.needsFirstOfEpoch(anchor.header))
+        await this.tellFirstOfEpoch(anchor.header.epoch, attempt.signal);
+    }
+    return claims;
+  }
+
+  async tellFirstOfEpoch(epoch: bigint, signal: AbortSignal): Promise<void> {
+    const [claim] = await this.#exchange([{ kind: "firstOfEpoch", epoch }], { signal, onTaken() {} });
+    prove(claim?.anchor, "reply", "a reply names no block");
+    this.verifier.learnFirstOfEpoch(epoch, claim.anchor, claim.reply.kind === "value" ? claim.reply.proof : undefined);
   }
 
   async #provedTime(signal: AbortSignal): Promise<bigint> {

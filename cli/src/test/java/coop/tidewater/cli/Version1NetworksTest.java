@@ -25,9 +25,18 @@ import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -98,6 +108,31 @@ class Version1NetworksTest {
                     .forEach(some -> some.stream().map(client::submit).toList().forEach(CompletableFuture::join));
             assertThat(balanceOf("bucket")).isEqualTo(old.drips().size());
         }
+    }
+
+    @Test
+    void aNodeShowsAnyoneTheFirstBlockAfterARescueUnderVersion1() throws Exception {
+        resume(Moment.RESCUED);
+        BlockHeader restart =
+                client.verifier().lineage().orElseThrow().restartsFrom(0).getFirst();
+        var question = new Encoder();
+        new Request.Tagged(0, new Request.FirstOfEpoch(restart.nextEpoch()), Optional.empty()).encode(question);
+        HttpRequest request = HttpRequest.newBuilder(
+                        client.nodes().getFirst().endpoint().uri("/v1/batch?rosters=0"))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(question.toBytes()))
+                .build();
+
+        Anchor shown = null;
+        try (var http = HttpClient.newHttpClient()) {
+            var frames = new Decoder(
+                    http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
+            while (frames.remaining() > 0) {
+                shown = Frame.decode(frames, shown) instanceof Frame.At(Anchor block) ? block : shown;
+            }
+        }
+
+        assertThat(Objects.requireNonNull(shown).header().previous())
+                .isEqualTo(restart.hash(old.genesis().hash()));
     }
 
     @Test

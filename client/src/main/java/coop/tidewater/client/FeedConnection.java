@@ -122,7 +122,11 @@ final class FeedConnection implements AutoCloseable {
         if (block.header().epoch() >= client.verifier().rosterCount()) {
             Cards.of(client, 0).join(); // Any read brings the new rosters.
         }
-        return client.verifier().verified(block).isPresent();
+        Verifier verifier = client.verifier();
+        verifier.questionOn(block.header())
+                .ifPresent(first -> client.lookUp(first, answer -> verifier.learn(first, answer))
+                        .join());
+        return verifier.verified(block).isPresent();
     }
 
     @Override

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
@@ -154,7 +155,34 @@ public final class NodeClient implements AutoCloseable {
         return call.result();
     }
 
-    private boolean triesAgain(Call<?> call, Problem problem) {
+    /** Whether it goes on with the call by another request. */
+    private boolean triesAgain(Call<?> call, Response response) {
+        return switch (response) {
+            case Problem problem -> triesAnotherPass(call, problem);
+            case Response.Proved proved ->
+                !(call.request() instanceof Request.FirstOfEpoch) && asksFirstAbout(proved.anchor(), call);
+            case Response.Blocks(List<Block> blocks) ->
+                blocks.stream().anyMatch(block -> asksFirstAbout(Anchor.of(block.certified()), call));
+            default -> false;
+        };
+    }
+
+    private boolean asksFirstAbout(Anchor block, Call<?> call) {
+        Optional<Request.FirstOfEpoch> question = verifier.questionOn(block.header());
+        question.ifPresent(first -> ask(first, answer -> verifier.learn(first, answer))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        start(call);
+                    } else {
+                        call.fail(new Problem(
+                                Code.OUTCOME_UNKNOWN,
+                                "it does not show that no rescue gave up its block: " + failure.getMessage()));
+                    }
+                }));
+        return question.isPresent();
+    }
+
+    private boolean triesAnotherPass(Call<?> call, Problem problem) {
         if (Visit.mayPassHaveExpired(call, problem) && !call.knowsTheTime()) {
             // This device's clock may be behind the ledger's.
             read(new Query.OfCard(0), 0).whenComplete((_, _) -> start(call.knowingTheTime()));

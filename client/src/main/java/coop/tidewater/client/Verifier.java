@@ -2,6 +2,8 @@ package coop.tidewater.client;
 
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsPublicKey;
@@ -40,6 +42,7 @@ public final class Verifier {
 
     private final AtomicLong newestBlockMillis = new AtomicLong();
     private final Set<Hash> trustedRestarts = ConcurrentHashMap.newKeySet();
+    private final Version1Rescues oldRescues = new Version1Rescues();
     private volatile @Nullable Belief belief;
 
     public Verifier(Hash network) {
@@ -196,7 +199,7 @@ public final class Verifier {
     public Optional<Anchor> verified(Anchor offered) {
         BlockHeader header = offered.header();
         Belief held = belief;
-        if (held == null || held.lineage.excludes(header)) {
+        if (held == null || held.lineage.excludes(header) || oldRescues.haveAbandoned(header, held.lineage)) {
             return Optional.empty();
         }
         int slot = (int) (header.height() % CACHED_BLOCKS);
@@ -214,6 +217,21 @@ public final class Verifier {
 
     public Optional<CertifiedHeader> verified(CertifiedHeader offered) {
         return verified(Anchor.of(offered)).flatMap(Anchor::certified);
+    }
+
+    /** What a node must answer, for {@link #learn(Request.FirstOfEpoch, Response)}, before that block can be judged. */
+    Optional<Request.FirstOfEpoch> questionOn(BlockHeader block) {
+        Belief held = belief;
+        return held == null ? Optional.empty() : oldRescues.questionOn(block, held.lineage);
+    }
+
+    boolean isAbandoned(BlockHeader block) {
+        Belief held = belief;
+        return held != null && oldRescues.haveAbandoned(block, held.lineage);
+    }
+
+    long learn(Request.FirstOfEpoch question, Response response) {
+        return oldRescues.learn(question, response, lineage().orElseThrow());
     }
 
     /** Whether the known end of its epoch shuts that block out, even if it was believed before. */

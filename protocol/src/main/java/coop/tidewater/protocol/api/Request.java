@@ -43,6 +43,7 @@ public sealed interface Request {
             case 21 -> new AccountSince(in.varint(), in.varint());
             case 22 -> new EntryAt(in.varint());
             case 23 -> new EntryOf(in.varint(), in.varint());
+            case 24 -> new FirstOfEpoch(in.varint());
             default -> throw new MalformedException("there is no request of kind " + kind);
         };
     }
@@ -200,6 +201,14 @@ public sealed interface Request {
         @Override
         public void encode(Encoder out) {
             out.octet(23).varint(signer).varint(number);
+        }
+    }
+
+    /** The header of the first block of an epoch that a rescue under version 1 began. If a vote has let that go, the governance record shows it. */
+    record FirstOfEpoch(long epoch) implements Lookup {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(24).varint(epoch);
         }
     }
 

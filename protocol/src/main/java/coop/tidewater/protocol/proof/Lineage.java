@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -133,12 +134,26 @@ public final class Lineage {
         return endOf(block.epoch()).filter(end -> !end.admits(block)).isPresent()
                 || endOf(block.epoch() - 1)
                         .filter(start ->
-                                block.height() <= start.lastBlock().header().height())
+                                block.height() <= start.lastBlock().header().height()
+                                        || predatesInVersion1(block, start))
                         .isPresent();
+    }
+
+    /** Its certificate would hold for an epoch of that number that a rescue has abandoned. */
+    private static boolean predatesInVersion1(BlockHeader block, EpochChange start) {
+        return start.next().version() == Version.FIRST
+                && block.timeMillis() < start.lastBlock().header().timeMillis();
     }
 
     public Optional<EpochChange> endOf(long epoch) {
         return epoch >= 0 && epoch < changes.size() ? Optional.of(changes.get((int) epoch)) : Optional.empty();
+    }
+
+    /** The restart that began that epoch, if the epoch is of version 1. */
+    public Optional<BlockHeader> version1RestartBefore(long epoch) {
+        return endOf(epoch - 1)
+                .filter(start -> start.next().version() == Version.FIRST && start.isRestart())
+                .map(start -> start.lastBlock().header());
     }
 
     /** The first epoch that the two have ended in different ways. Empty if one of them only goes further. */

@@ -55,7 +55,27 @@ public final class Lookups {
             case Request.EntryAt(long position) ->
                 position == 0 ? new Problem(Code.MALFORMED, "positions count from 1") : entryAt(position);
             case Request.EntryOf(long signer, long number) -> entryOf(signer, number);
+            case Request.FirstOfEpoch(long epoch) ->
+                ledger.lineage()
+                        .version1RestartBefore(epoch)
+                        .map(restart -> headerAt(restart.height() + 1))
+                        .orElseGet(() -> new Problem(Code.NOT_FOUND, "no rescue under version 1 began epoch " + epoch));
         };
+    }
+
+    private Response headerAt(long height) {
+        try {
+            return ledger.blocks(height, 0, archives).stream()
+                    .<Response>map(block -> new Response.Earlier(Anchor.of(block.certified())))
+                    .findFirst()
+                    .orElseThrow(() -> new ArchivedException("it lacks block " + height));
+        } catch (ArchivedException lacking) {
+            if (archives.equals(ArchiveSource.NONE)
+                    || ledger.governance().archives().waived().height() < height) {
+                throw lacking;
+            }
+            return new Response.Value(ledger.read(new Query.OfGovernance()));
+        }
     }
 
     private Response lines(Request.Lines request) {

@@ -52,6 +52,7 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
             case Request.AccountSince since -> new Terms(SEARCH, new Audience.Readers(since.account()), 0);
             case Request.EntryOf entry -> new Terms(SEARCH, new Audience.Readers(entry.signer()), 0);
             case Request.EntryAt entry -> new Terms(SEARCH, Concerned.WITH_THE_ENTRY, entry.position());
+            case Request.FirstOfEpoch _ -> new Terms(SEARCH, ANYONE, 0);
             case Request.StateHashAt hash -> new Terms(SEARCH, OPERATORS, hash.position());
             case Request.Blocks _, Request.FirstKeptBlock _ -> new Terms(BULK, OPERATORS, 0);
         };
