@@ -17,8 +17,10 @@ import coop.tidewater.protocol.state.Change;
 import coop.tidewater.replica.history.HistoryEffects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -166,6 +168,28 @@ class ShardHoldersTest {
         assertThat(disk.get(part).orElseThrow())
                 .as("its own shard of the lost stripe")
                 .isEqualTo(before);
+    }
+
+    @Test
+    void aRepairThatFailsLeavesAloneTheFilesThatHaveComeBackMeanwhile() {
+        ShardedNetwork network = withHistory(0);
+        ShardedNetwork.Peer peer = network.peers.get(0);
+        Map<String, byte[]> files = peer.shards.names().stream()
+                .filter(name -> name.contains("-part-"))
+                .collect(Collectors.toMap(
+                        name -> name, name -> peer.shards.get(name).orElseThrow()));
+        var answers = new CompletableFuture<Boolean>();
+        peer.delay = question ->
+                question instanceof ShardQuestion.Rebuilt ? answers : CompletableFuture.completedFuture(true);
+        network.peers.tailMap(1).values().forEach(other -> other.lies = true);
+        delete(peer, files::containsKey);
+        network.run(2_000);
+
+        files.forEach(peer.shards::put);
+        answers.complete(true);
+
+        files.forEach((name, bytes) ->
+                assertThat(peer.shards.get(name).orElseThrow()).as(name).isEqualTo(bytes));
     }
 
     /** The period's four places need all four holders, now that two of seven may lie. */

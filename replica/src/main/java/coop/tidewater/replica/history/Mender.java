@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -121,14 +123,14 @@ final class Mender {
             Section section, ShardQuestion.Rebuilt first, BitSet givenUp, boolean hasHead) {
         long period = first.period();
         int part = first.stripe() / Section.STRIPES_PER_PART;
-        Optional<byte[]> readable = shelf.readablePart(period, section.nameOf(part));
-        byte[] stored = readable.orElseGet(() -> shelf.part(period, section.nameOf(part)));
-        List<ShardQuestion.Rebuilt> lacking = section.stripesOf(part)
-                .filter(stripe -> !givenUp.get(stripe))
-                .mapToObj(stripe ->
-                        new ShardQuestion.Rebuilt(period, first.digest(), first.kind(), stripe, first.place()))
-                .filter(wanted -> shardIn(stored, section, wanted).isEmpty())
-                .toList();
+        byte[] stored = shelf.part(period, section.nameOf(part));
+        var sound = new HashMap<Integer, Shard>();
+        var lacking = new ArrayList<ShardQuestion.Rebuilt>();
+        section.stripesOf(part).filter(stripe -> !givenUp.get(stripe)).forEach(stripe -> {
+            var wanted = new ShardQuestion.Rebuilt(period, first.digest(), first.kind(), stripe, first.place());
+            shardIn(stored, section, wanted)
+                    .ifPresentOrElse(shard -> sound.put(stripe, shard), () -> lacking.add(wanted));
+        });
         if (lacking.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
@@ -152,33 +154,41 @@ final class Mender {
                 .map(head -> shelf.part(
                         period, head.contents().section(section.kind()).nameOf(part)))
                 .toList();
-        int last = section.stripesOf(part).max().orElseThrow();
-        byte[] mended = Arrays.copyOf(
-                stored,
-                section.offsetInPart(last) + section.stripe(last).layout().storedBytes());
+        int soundBefore = sound.size();
         return Stripes.all(lacking.stream()
                         .map(wanted -> ofOtherEditions.stream()
                                 .flatMap(other -> shardIn(other, section, wanted).stream())
                                 .findFirst()
                                 .map(CompletableFuture::completedFuture)
                                 .orElseGet(() -> fetch(section, wanted))
-                                .thenApply(shard -> {
-                                    byte[] bytes = shard.bytes(
-                                            section.stripe(wanted.stripe()).layout());
-                                    System.arraycopy(
-                                            bytes, 0, mended, section.offsetInPart(wanted.stripe()), bytes.length);
-                                    return true;
-                                }))
+                                .thenApply(shard -> sound.put(wanted.stripe(), shard) == null))
                         .toList())
                 .whenComplete((_, failure) -> {
-                    // Only a whole part may replace one that could not be read, and may yet be sound.
-                    if (failure == null || readable.isPresent()) {
-                        shelf.putPart(period, section.nameOf(part), mended);
-                    } else if (!Arrays.equals(mended, Arrays.copyOf(stored, mended.length))) {
-                        shelf.putSpare(period, section.nameOf(part), mended);
+                    if (sound.size() > soundBefore) {
+                        store(period, section, part, sound, failure == null);
                     }
                 })
                 .thenApply(_ -> true);
+    }
+
+    /** Into the file as it is now: a disk or a backup may have come back while they were fetched. */
+    private void store(long period, Section section, int part, Map<Integer, Shard> byStripe, boolean isWhole) {
+        Hash name = section.nameOf(part);
+        Optional<byte[]> readable = shelf.readablePart(period, name);
+        int last = section.stripesOf(part).max().orElseThrow();
+        byte[] mended = Arrays.copyOf(
+                readable.orElseGet(() -> shelf.part(period, name)),
+                section.offsetInPart(last) + section.stripe(last).layout().storedBytes());
+        byStripe.forEach((stripe, shard) -> {
+            byte[] bytes = shard.bytes(section.stripe(stripe).layout());
+            System.arraycopy(bytes, 0, mended, section.offsetInPart(stripe), bytes.length);
+        });
+        // Only a whole part may replace one that could not be read, and may yet be sound.
+        if (isWhole || readable.isPresent()) {
+            shelf.putPart(period, name, mended);
+        } else {
+            shelf.putSpare(period, name, mended);
+        }
     }
 
     private static Optional<Shard> shardIn(byte[] part, Section section, ShardQuestion.Rebuilt wanted) {
