@@ -11,3 +11,4 @@
 | Two rents of version 1 to one landlord, spelt alike but with different amounts, share their claims | Not tried |
 | Rents that a recovery ended under version 1 come back as held | Not tried. By reading, nobody can collect them, and they owe no month |
 | `mandate collect` doubts a part payment after the rent was raised | Left. It sends nothing, and names `--beside-rent` |
+| A raised refund can have the same amount left twice, which alone stops a repeat of an officers' payment | No bug: a quorum then pays what is owed again, and never more. The check from outside raised a false alarm for it, and now knows the refund's total. `once.test.js` was seen to fail |

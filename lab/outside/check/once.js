@@ -9,6 +9,7 @@ export function* repeats(order) {
   const positions = new Map();
   const coops = new Map();
   const mandates = new Map();
+  const refunds = new Map();
   const rent = (payer, { name, recipient }, month) => `"${folded(name)}" from ${payer} to ${recipient} for month ${month}`;
 
   /** A transfer on a mandate's terms pays the earliest open month that is unpaid. */
@@ -24,10 +25,12 @@ export function* repeats(order) {
     if (kind === 'appointSteward') coops.set(created - 1, signer);
     if (motion?.kind === 'grant' && account === signer) mandates.set(`${account} ${folded(motion.mandate.name)}`, motion.mandate);
     if (motion?.kind === 'cancel') mandates.delete(`${account} ${folded(motion.name)}`);
+    if (operation.change?.deed === 'refund') refunds.set([account, operation.change.party, folded(operation.change.name)].join(), operation.change.amount);
 
     const deeds = kind === 'transfer' || kind === 'payRequest' ? rentByHand(signer, operation, block.time) : [];
     if (kind === 'payRequest' && !codeIn(operation.made)) deeds.push(`request "${folded(reference) || ` ${operation.made}`}" from ${signer} to ${recipient} for ${amount}`);
-    if (kind === 'payFrom') deeds.push(`request "${folded(reference)}" from ${operation.payer} to ${recipient} for ${amount}${operation.left ? ` of ${operation.left}` : ''}`);
+    // A refund that is raised can have as much left as it had before.
+    if (kind === 'payFrom') deeds.push(`request "${folded(reference)}" from ${operation.payer} to ${recipient} for ${amount}${operation.left ? ` of ${operation.left} left of ${refunds.get([operation.payer, recipient, folded(reference)].join()) ?? 'all'}` : ''}`);
     if (kind === 'collect') deeds.push(rent(operation.payer, operation, operation.month ?? monthOf(block.time)));
     if (['enrol', 'offerWithBalance', 'appointSteward'].includes(kind)) deeds.push(`account of key ${operation.key} in co-op ${coops.get(signer) ?? signer}`);
     for (const deed of deeds) {
