@@ -1,6 +1,6 @@
 # operate2-3: a treasury's half-paid run could not cross the move from version 1
 
-Found by a tester of the operators' tools, on real nodes. That script was lost, so the cases below come from reading.
+Found by a tester of the operators' tools, on real nodes. That script was lost, so the first two cases below come from reading. Another tester showed the third, as operate3-4.
 
 **How it showed.** Version 1 ignored a sheet's `reference` column, so the same sheet makes another run after the move.
 

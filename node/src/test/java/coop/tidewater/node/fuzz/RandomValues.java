@@ -41,6 +41,8 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -107,6 +109,7 @@ final class RandomValues {
                 random.nextBoolean() ? Optional.empty() : Optional.of(of(optional.getActualTypeArguments()[0], depth));
             case ParameterizedType list
             when list.getRawType() == List.class -> several(list.getActualTypeArguments()[0], depth);
+            case ParameterizedType map when map.getRawType() == SortedMap.class -> sortedMap(map, depth);
             case ParameterizedType generic -> ofClass((Class<?>) generic.getRawType(), depth);
             default -> throw new Unfit();
         };
@@ -118,6 +121,14 @@ final class RandomValues {
             values.add(of(type, depth + 1));
         }
         return values;
+    }
+
+    private SortedMap<Object, Object> sortedMap(ParameterizedType type, int depth) throws Unfit {
+        var entries = new TreeMap<>();
+        for (Object key : several(type.getActualTypeArguments()[0], depth)) {
+            entries.put(key, of(type.getActualTypeArguments()[1], depth + 1));
+        }
+        return entries;
     }
 
     private Object ofClass(Class<?> type, int depth) throws Unfit {

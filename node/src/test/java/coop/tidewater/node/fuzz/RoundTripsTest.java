@@ -41,6 +41,6 @@ class RoundTripsTest {
                 assertThat(refused.getMessage()).as("%s", value).isNotIn(LOST_ITS_PLACE);
             }
         }
-        assertThat(read).as("values that were read back").isPositive();
+        assertThat(read).as("values of %s that were read back", type.name()).isPositive();
     }
 }
