@@ -74,6 +74,9 @@ final class MirrorCommand implements Task {
             description = "Post payments and changes of keys there. May be repeated.")
     private List<String> webhooks = new ArrayList<>();
 
+    @Option(names = "--forget-webhooks", description = "Drop the waiting calls of webhooks that are no longer given.")
+    private boolean forgetsWebhooks;
+
     // Lets members hear of payments and recoveries with the page closed. It is off because it opens a port, and needs a
     // contact. Turn it on behind the co-op's HTTPS proxy. Journal 861.
     @Option(
@@ -124,7 +127,11 @@ final class MirrorCommand implements Task {
             if (isOnce) {
                 session.card(0); // Fails if the nodes prove only old answers.
             }
-            var mirror = new Mirror(new Mirror.Setup(session.client(), scope, database, notifier, this::note));
+            var mirror = new Mirror(
+                    new Mirror.Setup(session.client(), scope, database, notifier, this::note), forgetsWebhooks);
+            mirror.absentWebhooks()
+                    .forEach(name -> home.warn("the calls of the webhook " + name
+                            + " are kept until it is given again. To drop them, add --forget-webhooks"));
             if (isOnce) {
                 home.say(database + " has " + scope + " as of position " + mirror.catchUp() + ".");
             } else {

@@ -8,13 +8,18 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.mirror.Mirror;
 import coop.tidewater.mirror.MirrorScope;
 import coop.tidewater.mirror.notify.Notifier;
 import coop.tidewater.mirror.notify.PushSubscription;
+import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.mirror.sql.DatabaseAddress;
 import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
@@ -42,6 +47,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Webhooks and Web Push. Every address here is a mock's, on loopback. */
 @Timeout(300)
@@ -62,6 +68,7 @@ class MirrorNoticesTest {
         final String origin = "http://" + authority;
         volatile int status = 201;
         volatile String location = origin;
+        volatile String retryAfter = "0";
 
         Mock() throws IOException {
             server.createContext("/", exchange -> {
@@ -72,6 +79,7 @@ class MirrorNoticesTest {
                             exchange.getRequestHeaders(),
                             exchange.getRequestBody().readAllBytes()));
                     exchange.getResponseHeaders().set("location", location);
+                    exchange.getResponseHeaders().set("retry-after", retryAfter);
                     exchange.sendResponseHeaders(answer, -1);
                 }
             });
@@ -91,16 +99,10 @@ class MirrorNoticesTest {
 
     @Test
     void tellsAtLeastOnceAndCallsNobodyElse(@TempDir Path folder) throws Exception {
-        var generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(256);
-        browser = generator.generateKeyPair();
-        try (var started = new SmallNetwork(folder, true);
+        try (var _ = start(folder);
                 var hook = new Mock();
                 var service = new Mock();
                 var inner = new Mock()) {
-            network = started;
-            tables = new MirroredTables(
-                    network.wallet().path().resolve("mirror.db").toString());
             Address listen = Terminal.freePorts(1).api().getFirst();
             door = URI.create("http://" + listen + "/v1/push");
             String command =
@@ -134,6 +136,148 @@ class MirrorNoticesTest {
             }
             assertThat(inner.calls).isEmpty();
             tellsOfPaymentsFromBeforeItKnewTheAccounts();
+        }
+    }
+
+    @Test
+    void warnsOfAKeyThatCameAndLeftWhileItWasDown(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var hook = new Mock()) {
+            once("--webhook " + hook.origin);
+            Wallet wallet = network.wallet();
+            try (LedgerClient client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+                var guest = SigningKey.generate();
+                Member bob = client.member(BOB, wallet.key("bob").secret()).join();
+                client.submit(bob.sign(new Operation.AddKey(NewKey.forRotation(guest, BOB))))
+                        .join();
+                Member asGuest = client.member(BOB, guest).join();
+                client.submit(asGuest.sign(new Operation.Vote(BOB, new Motion.Revoke(guest.publicKey()))))
+                        .join();
+                // What is left if its subscription is saved between the two, and no read is.
+                change(
+                        "insert into subscriptions values (?, ?, 1, '')",
+                        BOB,
+                        guest.publicKey().bytes());
+            }
+            network.succeeds("pay carol 1 --as alice");
+            once("--webhook " + hook.origin);
+            assertThat(hook.calls).map(Called::text).anyMatch(text -> text.matches(".*\"access\",[^}]*\"1-95\".*"));
+            assertThat(tables.rows("select * from subscriptions")).isEmpty();
+
+            change(
+                    "insert into subscriptions values (?, ?, 1, '')",
+                    BOB,
+                    SigningKey.generate().publicKey().bytes());
+            once("--webhook " + hook.origin);
+            assertThat(tables.rows("select * from subscriptions"))
+                    .as("with no change of keys")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void dropsNoCallUnlessItIsToldTo(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var hook = new Mock()) {
+            String address = " --webhook http://books:sesame@" + hook.authority;
+            hook.status = 403;
+            once(address + "/old-token");
+            network.succeeds("pay bob 1 --reference Refused --public --as alice");
+            once(address + "/old-token");
+            network.succeeds("pay bob 1 --reference Unwatched --public --as alice");
+            assertThat(once("")).contains("--forget-webhooks");
+            assertThat(tables.rows("select url from webhook_queue").toString()).doesNotContain("sesame", "token");
+
+            hook.status = 200;
+            hook.calls.clear();
+            once(address + "/new-token");
+            assertThat(hook.calls).map(Called::path).containsOnly("/new-token");
+            assertThat(hook.calls)
+                    .map(call -> call.headers.getFirst("authorization"))
+                    .containsOnly("Basic Ym9va3M6c2VzYW1l");
+            assertThat(hook.calls.stream().map(Called::text).toList().toString())
+                    .containsSubsequence("Refused", "Unwatched");
+
+            network.succeeds("pay bob 2 --as alice");
+            assertThat(once("--forget-webhooks")).doesNotContain("webhook");
+            assertThat(tables.rows("select * from webhook_queue")).isEmpty();
+
+            // As version 2 left it.
+            change("drop table webhooks");
+            change("alter table accounts drop column left_before");
+            change("insert into webhook_queue values (?, 1, 'earlier', '{}')", hook.origin + "/in");
+            hook.calls.clear();
+            once("--webhook " + hook.origin + "/in");
+            assertThat(hook.calls)
+                    .map(call -> call.headers.getFirst("webhook-id"))
+                    .containsExactly("earlier");
+        }
+    }
+
+    @Test
+    void aPayRunComesInSmallCalls(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var hook = new Mock()) {
+            once("--webhook " + hook.origin);
+            Files.writeString(folder.resolve("run.csv"), "account,credits\n" + "1-95,1\n".repeat(600));
+            network.succeeds("pay @run.csv --as alice");
+            once("--webhook " + hook.origin);
+            assertThat(hook.calls).allMatch(call -> call.body.length < 20_000);
+            assertThat(hook.calls.stream()
+                            .mapToInt(call -> JsonMapper.shared()
+                                    .readTree(call.body)
+                                    .get("events")
+                                    .size())
+                            .sum())
+                    .isEqualTo(1_200);
+        }
+    }
+
+    @Test
+    void waitsAsLongAsAReceiverAsks(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var busy = new Mock();
+                var failing = new Mock()) {
+            busy.status = 429;
+            busy.retryAfter = "900";
+            failing.status = 500;
+            Address listen = Terminal.freePorts(1).api().getFirst();
+            door = URI.create("http://" + listen + "/v1/push");
+            String command =
+                    "mirror --coop 0 --as operator0 --webhook %s/in --webhook %s --push mailto:a@coop.test --listen %s --push-service %s"
+                            .formatted(busy.origin, failing.origin, listen, busy.origin);
+            try (var _ = RunningCommand.start(network, command)) {
+                tables.await("select balance from accounts where account = 1", "1000");
+                assertThat(subscribe("bob", busy.origin + "/bob", 5)).isEqualTo(200);
+                network.succeeds("pay bob 5 --as alice");
+                assertThat(List.of(busy.calls.take(), busy.calls.take()))
+                        .map(Called::path)
+                        .containsOnly("/in", "/bob");
+                for (int tries = 0; tries < 4; tries++) {
+                    failing.calls.take();
+                }
+                assertThat(busy.calls).isEmpty();
+            }
+        }
+    }
+
+    private SmallNetwork start(Path folder) throws IOException, GeneralSecurityException {
+        var generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(256);
+        browser = generator.generateKeyPair();
+        network = new SmallNetwork(folder, true);
+        tables = new MirroredTables(network.wallet().path().resolve("mirror.db").toString());
+        return network;
+    }
+
+    private String once(String options) {
+        return network.succeeds(("mirror --coop 0 --as operator0 --once " + options.strip()).strip());
+    }
+
+    private void change(String sql, Object... values) {
+        try (var database = new Database(DatabaseAddress.parse(tables.address()))) {
+            database.run(sql, values);
+            database.commit();
         }
     }
 

@@ -1,11 +1,14 @@
 package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
+import coop.tidewater.mirror.sql.Database;
+import coop.tidewater.mirror.sql.DatabaseAddress;
 import coop.tidewater.protocol.action.Operation;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A co-op's mirror of a private network. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
 @Timeout(400)
@@ -59,6 +63,79 @@ class MirrorTest {
                 return true;
             });
             goesBackAfterARescue(network, tables);
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void inPostgresWithEveryTablePublished(@TempDir Path folder) throws Exception {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder, true)) {
+            var tables = new MirroredTables(server.address());
+            try (var database = new Database(DatabaseAddress.parse(server.address()))) {
+                database.run("create publication everything for all tables");
+                database.commit();
+            }
+            network.succeeds("claim invoice alice No.7 50 --as bob");
+            network.succeeds(command(tables) + " --once");
+            assertThat(tables.rows("select name from claims")).containsExactly("No.7");
+        }
+    }
+
+    @Test
+    void aHostsNameMayHaveAnUnderscore() {
+        assertThat(DatabaseAddress.parse("postgresql://me:secret@books_db:5433/books?ssl=true"))
+                .hasToString("postgresql://books_db:5433/books");
+        assertThatThrownBy(() -> DatabaseAddress.parse("postgresql://me:sec/ret@books_db/books"))
+                .hasMessageNotContaining("sec");
+    }
+
+    @Test
+    void aRescueThatGivesUpAReturnKeepsTheEarlierStay(@TempDir Path folder) throws Exception {
+        var tables = new MirroredTables(folder.resolve("books.db").toString());
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("pay carol 7 --as alice");
+            network.succeeds(command(tables) + " --once");
+            List.of(
+                            "key new other",
+                            "roster appoint-steward other --as operator1",
+                            "member move 1 --as carol",
+                            "member admit carol --as other",
+                            "pay carol 8 --as alice",
+                            "member move 0 --as carol")
+                    .forEach(network::succeeds);
+            network.succeeds("key new ghost");
+            network.succeeds(
+                    "pay steward 1 --as alice --node " + network.config().api());
+            network.succeeds(command(tables) + " --once");
+            String books =
+                    "select account, balance, left_position, (select count(*) from lines where account = accounts.account)"
+                            + " from accounts order by 1";
+            List<String> before = tables.rows(books);
+
+            network.stopFirst();
+            network.succeeds("enrol ghost --as steward");
+            network.succeeds("member admit carol --as steward");
+            network.succeeds(command(tables) + " --once");
+            assertThat(tables.rows("select balance from accounts where account = 2"))
+                    .containsExactly("1015");
+            FolderAfterARescueTest.rescueFromTheFirstDisk(network);
+            network.succeeds("pay other 1 --as carol");
+            network.succeeds(command(tables) + " --once");
+            assertThat(tables.rows(books)).isEqualTo(before);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-clients2-5-a-new-mirror-lacks-closed-accounts.md")
+    void aNewMirrorHasTheClosedAccounts(@TempDir Path folder) throws Exception {
+        var tables = new MirroredTables(folder.resolve("books.db").toString());
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("member close --as carol");
+            network.succeeds("member close --now --as carol");
+            network.succeeds(command(tables) + " --once");
+            assertThat(tables.rows("select balance from accounts where account = 2"))
+                    .containsExactly("1000");
         }
     }
 

@@ -8,8 +8,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
 
-/** Runs commands in the test's own process. In a line, {@code @} stands for the folder, which holds the wallets. */
+/** Runs commands in the test's own process. In a line, {@code @} stands for the folder, which holds the wallets, but for one before a loopback address. */
 record Terminal(Path folder) {
     record Result(int exitCode, String output) {}
 
@@ -19,7 +20,7 @@ record Terminal(Path folder) {
     }
 
     List<String> arguments(String wallet, String line) {
-        return List.of((line + " --dir=@" + wallet).replace("@", folder + "/").split(" "));
+        return List.of((line + " --dir=@" + wallet).replaceAll("@(?!127\\.)", Matcher.quoteReplacement(folder + "/")).split(" "));
     }
 
     Result run(String wallet, String line) {

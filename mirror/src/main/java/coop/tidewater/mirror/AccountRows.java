@@ -46,6 +46,9 @@ final class AccountRows {
 
     private record Start(long position, Statement.Point point) {}
 
+    /** In the place of a mark, until the account is read again. Changes that cancel out would leave the mark as it was. */
+    private static final long CHANGED_BY_AN_ENTRY = 1;
+
     private final Object walkingBack = new Object();
     private final LedgerClient client;
     private final MirrorScope scope;
@@ -84,6 +87,14 @@ final class AccountRows {
 
     /** Takes back the lines beyond that position. An account that came after it is read anew, if it is still there. */
     static void rewind(Database database, long kept) {
+        // One whose return is given up keeps the books of its earlier stay.
+        database.run("""
+                delete from lines where position > (
+                  select left_before from accounts where account = lines.account and since_position > ?)""", kept);
+        database.run("""
+                update accounts set left_position = left_before, left_before = null, balance = null,
+                  since_position = case when left_before < ? then left_before else ? end
+                where since_position > ? and left_before is not null""", kept, kept, kept);
         database.run(
                 "delete from lines where account in (select account from accounts where since_position > ?)", kept);
         database.run("delete from accounts where since_position > ?", kept);
@@ -104,8 +115,9 @@ final class AccountRows {
         return followed.containsKey(account);
     }
 
-    /** Whether a change of its keys or votes would be noticed. */
-    boolean watches(long account) {
+    /** Asks for it again, and says whether a change of its keys or votes would be noticed. */
+    boolean rereads(long account) {
+        ask(account);
         Followed known = followed.get(account);
         return known != null && known.hasBalance;
     }
@@ -129,6 +141,7 @@ final class AccountRows {
         });
         if (done != null) {
             noteChange(done, entry.position());
+            wardOf(done).ifPresent(this::noteChangeOfAccess);
         }
     }
 
@@ -142,11 +155,11 @@ final class AccountRows {
 
     private void noteArrival(Action action, LedgerFeed.Entry entry, int coop) {
         if (action.operation() instanceof Depart move && move.coop().equals(OptionalInt.of(coop))) {
-            follow(move.account(), entry.position() - 1);
+            follow(move.account(), entry.position());
         } else if (action.operation() instanceof Operation.OpensAccount) {
             long opened = entry.leaf().outcome().created().orElseThrow();
             if (follows(action.signer())) {
-                follow(opened, entry.position() - 1);
+                follow(opened, entry.position());
                 ask(opened);
             } else if (refreshes.hasBegunAny(Refresh.Of.ROLL)) {
                 refreshes.ask(new Refresh(Refresh.Of.ROLL, opened));
@@ -173,6 +186,24 @@ final class AccountRows {
         }
     }
 
+    /** The account whose keys or board it changes, or votes to change. */
+    private static Optional<Long> wardOf(Action action) {
+        return switch (action.operation()) {
+            case Operation.Vote(long _, Motion motion)
+            when Motion.isOfMandate(motion) || motion instanceof Motion.Withdraw -> Optional.empty();
+            case Operation.OfAccess change -> Optional.of(change.ward(action.signer()));
+            case Operation.SeatBoard elected -> Optional.of(elected.slate().treasury());
+            default -> Optional.empty();
+        };
+    }
+
+    private void noteChangeOfAccess(long account) {
+        followed.computeIfPresent(account, (_, known) -> {
+            database.run("update accounts set access_mark = ? where account = ?", CHANGED_BY_AN_ENTRY, account);
+            return new Followed(known.sincePosition, known.hasBalance, CHANGED_BY_AN_ENTRY, known.claimsMark);
+        });
+    }
+
     private boolean isElsewhere(OptionalInt other) {
         return scope instanceof MirrorScope.OfCoop(int coop) && other.orElse(coop) != coop;
     }
@@ -187,7 +218,8 @@ final class AccountRows {
         if (followed.putIfAbsent(account, new Followed(sincePosition, false, 0, 0)) == null) {
             database.queue("""
                     insert into accounts (account, name, since_position) values (?, ?, ?) on conflict (account) do update
-                    set since_position = excluded.since_position, left_position = null, balance = null, claims_mark = 0""", account, AccountName.of(account), sincePosition);
+                    set since_position = excluded.since_position, left_before = accounts.left_position, left_position = null,
+                      balance = null, claims_mark = 0""", account, AccountName.of(account), sincePosition);
             ask(account);
         }
     }
@@ -329,8 +361,9 @@ final class AccountRows {
             refreshes.ask(new Refresh(Refresh.Of.DEBTS, account));
         }
         if (before.accessMark == 0 ? access.isLocked() : now.accessMark != before.accessMark) {
-            notices.ofAccess(account, access, block.position());
+            notices.ofAccess(account, access, Math.min(position, block.position()));
         }
+        notices.keepDevices(account, access, block.position());
         return now;
     }
 

@@ -51,10 +51,11 @@ final class ClaimRows {
         this.database = database;
         this.refreshes = refreshes;
         this.accounts = accounts;
-        this.owing = new HashSet<>(database.select("""
-                select creditor, debtor from claims where outstanding > 0
+        this.owing = new HashSet<>(
+                database.select("""
+                select creditor, coalesce(debtor, ?) from claims where outstanding > 0
                 union select creditor, debtor from debts
-                union select recipient, payer from rents""", row -> new Parties(row.getLong(1), row.getLong(2))));
+                union select recipient, payer from rents""", row -> new Parties(row.getLong(1), row.getLong(2)), ClaimKey.ANYBODY));
     }
 
     /** Of all that an account's claims and debts follow from; 0 if it can have none. */

@@ -48,7 +48,7 @@ final class CursorRow {
             scope.check(client);
             FeedCursor now = FeedCursor.now(client);
             Unit unit = client.unit().join();
-            database.createSchema();
+            database.completeSchema();
             database.run(
                     "insert into mirror values (?, ?, ?, ?, ?, null, null, ?, ?, '')",
                     network,
@@ -59,6 +59,7 @@ final class CursorRow {
                     now.bytes(),
                     client.bookmark());
         }
+        database.completeSchema();
         database.commit();
         if (database.run(
                         "update mirror set writer = ? where network = ? and scope = ?",

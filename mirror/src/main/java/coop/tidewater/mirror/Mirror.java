@@ -7,6 +7,7 @@ import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.mirror.sql.DatabaseAddress;
 import coop.tidewater.mirror.sql.DatabaseException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -28,13 +29,28 @@ public final class Mirror {
 
     private final Setup setup;
     private final String writer = UUID.randomUUID().toString();
+    private final List<String> absentWebhooks;
 
-    /** Makes the tables, or takes them over from any other mirror. */
     public Mirror(Setup setup) {
+        this(setup, false);
+    }
+
+    /**
+     * Makes the tables, or takes them over from any other mirror.
+     *
+     * @param forgetsWebhooks drops the calls of earlier runs' webhooks that the notifier does not have
+     */
+    public Mirror(Setup setup, boolean forgetsWebhooks) {
         this.setup = setup;
         try (var database = new Database(setup.database)) {
             CursorRow.claim(setup.client, setup.scope, database, writer);
+            this.absentWebhooks = setup.notifier.register(database, forgetsWebhooks);
         }
+    }
+
+    /** The names of earlier runs' webhooks whose calls wait in the database. */
+    public List<String> absentWebhooks() {
+        return absentWebhooks;
     }
 
     /** Until the thread is interrupted. It outlasts any failure of the nodes or the database. */

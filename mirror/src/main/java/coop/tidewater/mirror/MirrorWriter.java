@@ -133,7 +133,7 @@ final class MirrorWriter implements AutoCloseable {
     }
 
     private void commit() {
-        notices.write(accounts::watches);
+        notices.write(accounts::rereads);
         cursor.write();
         database.commit();
         notices.confirm();

@@ -7,32 +7,54 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Objects;
 
-/** Makes the mirror's calls. It follows no redirect, and reads no answer but its status. */
+/** Makes the mirror's calls. It follows no redirect, and reads no answer's body. */
 final class Courier implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
     private static final Duration LONGEST_BACKOFF = Duration.ofMinutes(10);
+    private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
+
+    /** @param pauseMillis for which the receiver has asked to be left alone */
+    record Answer(int status, long pauseMillis) {
+        void requireSuccess() throws IOException {
+            if (status / 100 != 2) {
+                throw new IOException("status " + status);
+            }
+        }
+    }
 
     private final HttpClient http = HttpClient.newBuilder()
             .followRedirects(HttpClient.Redirect.NEVER)
             .version(HttpClient.Version.HTTP_1_1)
             .build();
 
-    int post(String url, Map<String, String> headers, byte[] body) throws IOException, InterruptedException {
+    Answer post(String url, Map<String, String> headers, byte[] body) throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url))
                 .timeout(TIMEOUT)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body));
         headers.forEach(request::header);
         HttpResponse<InputStream> response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
         response.body().close();
-        return response.statusCode();
+        Duration pause = response.headers()
+                .firstValue("retry-after")
+                .map(Courier::pauseIn)
+                .orElse(Duration.ZERO);
+        return new Answer(response.statusCode(), 1_000 * Math.clamp(pause.toSeconds(), 0, LONGEST_PAUSE.toSeconds()));
     }
 
-    static void requireSuccess(int status) throws IOException {
-        if (status / 100 != 2) {
-            throw new IOException("status " + status);
+    private static Duration pauseIn(String header) {
+        try {
+            return header.matches("\\d{1,18}")
+                    ? Duration.ofSeconds(Long.parseLong(header))
+                    : Duration.between(
+                            Instant.now(), DateTimeFormatter.RFC_1123_DATE_TIME.parse(header, Instant::from));
+        } catch (DateTimeParseException _) {
+            return Duration.ZERO;
         }
     }
 

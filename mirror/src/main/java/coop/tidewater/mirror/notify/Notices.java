@@ -1,17 +1,19 @@
 package coop.tidewater.mirror.notify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coop.tidewater.client.AccountName;
 import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongPredicate;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -19,16 +21,17 @@ import tools.jackson.databind.node.ObjectNode;
  * taken. Only the writer's thread calls this.
  */
 public final class Notices implements AutoCloseable {
-    private static final int EVENTS_PER_CALL = 1_000;
+    /** Standard Webhooks advises under 20 kB, and many receivers refuse 100. */
+    private static final int MAX_CALL_BYTES = 16_000;
 
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<WebhookQueue> webhooks;
     private final PushQueue pushes;
-    private final ArrayNode events = JsonMapper.shared().createArrayNode();
+    private final List<ObjectNode> events = new ArrayList<>();
 
     Notices(Notifier notifier, Database database) {
-        this.webhooks = notifier.webhooks.stream()
-                .map(url -> new WebhookQueue(notifier, database, url))
+        this.webhooks = KnownWebhooks.namesIn(database).stream()
+                .map(name -> new WebhookQueue(notifier, database, name))
                 .toList();
         this.pushes = new PushQueue(notifier, database);
     }
@@ -52,16 +55,20 @@ public final class Notices implements AutoCloseable {
         }
     }
 
-    /** The account's keys, board or votes on those have changed. A device whose key has left hears of that, and then no more. */
+    /** The account's keys, board or votes on those have changed. */
     public void ofAccess(long account, Access access, long position) {
         pushes.add(account, PushQueue.Topic.ACCESS, position);
-        pushes.keepOnly(account, access.keys());
         ObjectNode event = event("access", position)
                 .put("account", AccountName.of(account))
                 .put("locked", access.isLocked());
         access.pending()
                 .ifPresent(pending -> event.put(
                         "due", Instant.ofEpochMilli(pending.dueMillis()).toString()));
+    }
+
+    /** After each read of an account, at that position. A device whose key has left hears of that, and then no more. */
+    public void keepDevices(long account, Access access, long position) {
+        pushes.keepOnly(account, access.keys(), position);
     }
 
     /** All that was told of beyond that position is void. */
@@ -71,27 +78,45 @@ public final class Notices implements AutoCloseable {
     }
 
     private ObjectNode event(String type, long position) {
-        if (events.size() == EVENTS_PER_CALL) {
-            writeEvents();
-        }
-        return events.addObject().put("type", type).put("position", position);
+        events.add(JsonMapper.shared().createObjectNode().put("type", type).put("position", position));
+        return events.getLast();
     }
 
     private void writeEvents() {
-        if (!events.isEmpty()) {
-            String body =
-                    JsonMapper.shared().createObjectNode().set("events", events).toString();
+        var call = new ArrayList<String>();
+        int bytes = 0;
+        for (ObjectNode event : events) {
+            String text = event.toString();
+            int more = text.getBytes(UTF_8).length + 1;
+            if (bytes + more > MAX_CALL_BYTES) {
+                writeCall(call);
+                bytes = 0;
+            }
+            call.add(text);
+            bytes += more;
+        }
+        writeCall(call);
+        events.clear();
+    }
+
+    private void writeCall(List<String> call) {
+        if (!call.isEmpty()) {
+            String body = "{\"events\":[" + String.join(",", call) + "]}";
             webhooks.forEach(webhook -> webhook.add(body));
-            events.removeAll();
+            call.clear();
         }
     }
 
-    /** Before each commit. */
-    public void write(LongPredicate isWatched) {
+    /**
+     * Before each commit.
+     *
+     * @param rereads has an account that subscribes read again, or says that it is not watched
+     */
+    public void write(LongPredicate rereads) {
         writeEvents();
         webhooks.forEach(WebhookQueue::writeResults);
         pushes.writeResults();
-        pushes.writeSubscriptions(isWatched);
+        pushes.writeSubscriptions(rereads);
     }
 
     /** After each commit. */

@@ -4,7 +4,6 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.mirror.sql.Database;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +20,7 @@ public final class Notifier implements AutoCloseable {
         }
     }
 
-    final List<String> webhooks;
+    final List<Webhook> webhooks;
     final Optional<Push> push;
     final NoticeKeys keys;
     final Courier courier;
@@ -32,12 +31,7 @@ public final class Notifier implements AutoCloseable {
     public Notifier(
             LedgerClient client, Path folder, List<String> webhooks, Optional<Push> push, Consumer<Exception> onTrouble)
             throws IOException {
-        for (String url : webhooks) {
-            if (!url.matches("https?://\\S+") || URI.create(url).getHost() == null) {
-                throw new IllegalArgumentException("a webhook is like https://books.example.coop/ledger");
-            }
-        }
-        this.webhooks = webhooks.stream().distinct().toList();
+        this.webhooks = webhooks.stream().map(Webhook::parse).toList();
         this.push = push;
         this.onTrouble = onTrouble;
         this.keys = new NoticeKeys(folder);
@@ -45,6 +39,18 @@ public final class Notifier implements AutoCloseable {
                 ? Optional.of(new SubscriptionServer(client, push.get(), keys.pushPublicKey()))
                 : Optional.empty();
         this.courier = new Courier();
+    }
+
+    /**
+     * Stores its webhooks. A single new one takes over the calls of a single one that is no longer given.
+     *
+     * @param forgetsOthers drops the calls of those that are not given
+     * @return the names of those that are not given, and whose calls go on being queued
+     */
+    public List<String> register(Database database, boolean forgetsOthers) {
+        List<String> absent = KnownWebhooks.update(database, webhooks, forgetsOthers);
+        database.commit();
+        return absent;
     }
 
     public Notices noticesIn(Database database) {

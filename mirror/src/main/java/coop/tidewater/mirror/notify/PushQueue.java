@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
@@ -43,20 +44,30 @@ final class PushQueue {
     private enum Result {
         TAKEN,
         UNSUBSCRIBED,
-        FAILED
+        FAILED,
+        /** Its service has asked for a pause. */
+        POSTPONED
     }
 
     private record Place(long account, String device, String topic) {}
 
     private record Queued(Place place, long position, byte[] subscription, int failures) {}
 
-    private record Begun(Queued push, Future<Result> result) {}
+    private record Tried(Result result, long notBeforeMillis) {}
+
+    private record Begun(Queued push, Future<Tried> result) {}
 
     private final Notifier notifier;
     private final Database database;
     private final Set<Long> subscribed;
     private final Map<Place, Begun> sending = new HashMap<>();
     private final List<Runnable> answers = new ArrayList<>();
+
+    /** By account, the position at which its newest subscription was checked. An older read may not know that key yet. */
+    private final Map<Long, Long> checkedAt = new HashMap<>();
+
+    /** By origin. */
+    private final Map<String, Long> pausedUntilMillis = new ConcurrentHashMap<>();
 
     PushQueue(Notifier notifier, Database database) {
         this.notifier = notifier;
@@ -65,17 +76,17 @@ final class PushQueue {
                 new HashSet<>(database.select("select distinct account from subscriptions", row -> row.getLong(1)));
     }
 
-    void writeSubscriptions(LongPredicate isWatched) {
+    void writeSubscriptions(LongPredicate rereads) {
         for (SubscriptionServer.Wish wish :
                 notifier.server.map(SubscriptionServer::takeWishes).orElse(List.of())) {
-            SubscriptionServer.Reply reply = isWatched.test(wish.subscription().account())
-                    ? save(wish.subscription())
+            SubscriptionServer.Reply reply = rereads.test(wish.subscription().account())
+                    ? save(wish.subscription(), wish.position())
                     : SubscriptionServer.Reply.NOT_MIRRORED;
             answers.add(() -> wish.reply().complete(reply));
         }
     }
 
-    private SubscriptionServer.Reply save(PushSubscription wanted) {
+    private SubscriptionServer.Reply save(PushSubscription wanted, long position) {
         long account = wanted.account();
         byte[] device = wanted.device().bytes();
         int saved = database.run("""
@@ -85,6 +96,7 @@ final class PushQueue {
             return SubscriptionServer.Reply.OUTDATED;
         }
         subscribed.add(account);
+        checkedAt.merge(account, position, Math::max);
         database.run(
                 "update push_queue set subscription = ? where account = ? and device = ?",
                 wanted.bytes(),
@@ -98,24 +110,31 @@ final class PushQueue {
         answers.clear();
     }
 
-    void keepOnly(long account, List<PublicKey> keys) {
-        database
-                .select(
-                        "select device from subscriptions where account = ?",
-                        row -> Database.bytesIn(row, "device"),
-                        account)
-                .stream()
-                .filter(device -> !keys.contains(PublicKey.of(device)))
-                .forEach(device ->
-                        database.run("delete from subscriptions where account = ? and device = ?", account, device));
+    void keepOnly(long account, List<PublicKey> keys, long position) {
+        if (!subscribed.contains(account) || position < checkedAt.getOrDefault(account, 0L)) {
+            return;
+        }
+        for (byte[] device : database.select(
+                "select device from subscriptions where account = ?",
+                row -> Database.bytesIn(row, "device"),
+                account)) {
+            if (!keys.contains(PublicKey.of(device))) {
+                database.run("delete from subscriptions where account = ? and device = ?", account, device);
+                database.run(
+                        "delete from push_queue where account = ? and device = ? and topic <> ?",
+                        account,
+                        device,
+                        Topic.ACCESS);
+            }
+        }
     }
 
-    /** A warning goes before the payments that are due. */
+    /** A warning goes before the payments that are due. News gets its own week of tries. */
     void add(long account, Topic topic, long position) {
         if (subscribed.contains(account)) {
             database.queue("""
                     insert into push_queue select account, device, ?, ?, subscription, 0, ? from subscriptions where account = ?
-                    on conflict (account, device, topic) do update set position = excluded.position""", topic, position, topic == Topic.ACCESS ? 0 : System.currentTimeMillis(), account);
+                    on conflict (account, device, topic) do update set position = excluded.position, failures = 0""", topic, position, topic == Topic.ACCESS ? 0 : System.currentTimeMillis(), account);
         }
     }
 
@@ -143,12 +162,20 @@ final class PushQueue {
         }
     }
 
-    private Result deliver(Queued push, Notifier.Push means) throws InterruptedException {
+    private Tried deliver(Queued push, Notifier.Push means) throws InterruptedException {
         PushSubscription to = PushSubscription.fromBytes(push.subscription);
         Optional<String> origin = means.services().originOf(to.endpoint());
         if (origin.isEmpty()) {
-            return Result.FAILED; // The operator has taken its service off the list.
+            return new Tried(Result.FAILED, 0); // The operator has taken its service off the list.
         }
+        Result result = pausedUntilMillis.getOrDefault(origin.get(), 0L) > System.currentTimeMillis()
+                ? Result.POSTPONED
+                : post(push, to, origin.get(), means);
+        return new Tried(result, pausedUntilMillis.getOrDefault(origin.get(), 0L));
+    }
+
+    private Result post(Queued push, PushSubscription to, String origin, Notifier.Push means)
+            throws InterruptedException {
         String message = JsonMapper.shared()
                 .createObjectNode()
                 .put("topic", push.place.topic)
@@ -158,22 +185,25 @@ final class PushQueue {
         try {
             Map<String, String> headers = Map.of(
                     "authorization",
-                    notifier.keys.vapid(origin.get(), means.contact()),
+                    notifier.keys.vapid(origin, means.contact()),
                     "content-encoding",
                     "aes128gcm",
                     "ttl",
                     String.valueOf(TIME_TO_LIVE.toSeconds()),
                     "urgency",
                     "high");
-            int status = notifier.courier.post(
+            Courier.Answer answer = notifier.courier.post(
                     to.endpoint(), headers, to.encrypt(message + " ".repeat(MESSAGE_LENGTH - message.length())));
-            if (status == 404 || status == 410) {
+            if (answer.status() == 404 || answer.status() == 410) {
                 return Result.UNSUBSCRIBED;
             }
-            Courier.requireSuccess(status);
+            if (answer.pauseMillis() > 0) {
+                pausedUntilMillis.merge(origin, System.currentTimeMillis() + answer.pauseMillis(), Math::max);
+            }
+            answer.requireSuccess();
             return Result.TAKEN;
         } catch (IOException | GeneralSecurityException | RuntimeException e) {
-            notifier.onTrouble.accept(Courier.failureOf("a push", origin.get(), e));
+            notifier.onTrouble.accept(Courier.failureOf("a push", origin, e));
             return Result.FAILED;
         }
     }
@@ -188,12 +218,14 @@ final class PushQueue {
         }
     }
 
-    private void write(Queued push, Result result) {
+    private void write(Queued push, Tried tried) {
         Place place = push.place;
-        if (result == Result.FAILED && push.failures < MAX_FAILURES) {
+        Result result = tried.result;
+        if (result == Result.POSTPONED || (result == Result.FAILED && push.failures < MAX_FAILURES)) {
             database.queue(
-                    "update push_queue set failures = failures + 1, due = ? where account = ? and device = ? and topic = ?",
-                    System.currentTimeMillis() + Courier.backoffMillis(push.failures),
+                    "update push_queue set failures = failures + ?, due = ? where account = ? and device = ? and topic = ?",
+                    result == Result.FAILED ? 1 : 0,
+                    Math.max(tried.notBeforeMillis, System.currentTimeMillis() + Courier.backoffMillis(push.failures)),
                     place.account,
                     place.device,
                     place.topic);

@@ -39,8 +39,12 @@ final class SubscriptionServer implements AutoCloseable {
         static final Reply BUSY = new Reply(503, "That mirror cannot take it now. Try again later.");
     }
 
-    /** The writer replies once it has committed. */
-    record Wish(PushSubscription subscription, CompletableFuture<Reply> reply) {}
+    /**
+     * The writer replies once it has committed.
+     *
+     * @param position at which its key was the account's
+     */
+    record Wish(PushSubscription subscription, long position, CompletableFuture<Reply> reply) {}
 
     private final LedgerClient client;
     private final PushServices services;
@@ -84,12 +88,15 @@ final class SubscriptionServer implements AutoCloseable {
             if (services.originOf(wanted.endpoint()).isEmpty()) {
                 return Reply.UNKNOWN_SERVICE;
             }
-            if (!wanted.device().verifies(wanted.message(client.verifier().network(), mirrorKey), wanted.signature())
-                    || !isOfItsAccount(wanted)) {
+            if (!wanted.device().verifies(wanted.message(client.verifier().network(), mirrorKey), wanted.signature())) {
+                return Reply.UNSIGNED;
+            }
+            Reading<AccountCard> card = Cards.of(client, wanted.account()).join();
+            if (!hasKey(card, wanted)) {
                 return Reply.UNSIGNED;
             }
             wanted.encrypt(""); // Its key may be no point.
-            var wish = new Wish(wanted, new CompletableFuture<>());
+            var wish = new Wish(wanted, card.position(), new CompletableFuture<>());
             return wishes.offer(wish)
                     ? wish.reply
                             .completeOnTimeout(Reply.BUSY, PATIENCE.toSeconds(), TimeUnit.SECONDS)
@@ -102,8 +109,7 @@ final class SubscriptionServer implements AutoCloseable {
         }
     }
 
-    private boolean isOfItsAccount(PushSubscription wanted) {
-        Reading<AccountCard> reading = Cards.of(client, wanted.account()).join();
+    private static boolean hasKey(Reading<AccountCard> reading, PushSubscription wanted) {
         return reading.value()
                 .filter(card ->
                         card.accessAt(reading.block().timeMillis()).keys().contains(wanted.device()))

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection, always in a transaction, for one thread. Every method may throw a {@link DatabaseException}. */
@@ -63,16 +64,35 @@ public final class Database implements AutoCloseable {
     }
 
     public boolean hasSchema() {
+        return hasTable("mirror");
+    }
+
+    private boolean hasTable(String name) {
         return attempt(() -> {
-            try (ResultSet tables = connection.getMetaData().getTables(null, connection.getSchema(), "mirror", null)) {
+            try (ResultSet tables = connection.getMetaData().getTables(null, connection.getSchema(), name, null)) {
                 return tables.next();
             }
         });
     }
 
-    public void createSchema() {
+    /** Makes the tables, or adds what an older release's lack. */
+    public void completeSchema() {
+        if (!hasSchema()) {
+            runScript("schema.sql");
+        }
+        if (!hasTable("webhooks")) {
+            runScript("version-3.sql");
+            if (!isSqlite) {
+                // These have no key, and PostgreSQL changes no row of a published table that it cannot identify.
+                Stream.of("mirror", "claims", "debts", "rents")
+                        .forEach(table -> run("alter table " + table + " replica identity full"));
+            }
+        }
+    }
+
+    private void runScript(String name) {
         String script = attempt(() -> {
-            try (InputStream in = Objects.requireNonNull(Database.class.getResourceAsStream("schema.sql"))) {
+            try (InputStream in = Objects.requireNonNull(Database.class.getResourceAsStream(name))) {
                 return new String(in.readAllBytes(), UTF_8);
             }
         });

@@ -26,7 +26,11 @@ public sealed interface DatabaseAddress {
         }
         try {
             var uri = new URI(text.replaceFirst("^jdbc:", ""));
-            if (uri.getHost() != null && String.valueOf(uri.getScheme()).matches("postgres(ql)?")) {
+            // A password with a slash would end the authority early, and be shown as a part of the address.
+            if (uri.getRawAuthority() != null
+                    && !uri.getRawPath().contains("@")
+                    && uri.getRawAuthority().matches("(.*@)?(\\[.*]|[^:]+)(:\\d+)?")
+                    && String.valueOf(uri.getScheme()).matches("postgres(ql)?")) {
                 return new Postgres(uri);
             }
         } catch (URISyntaxException _) {
@@ -59,6 +63,7 @@ public sealed interface DatabaseAddress {
         }
     }
 
+    /** {@link URI} gives no host or user if the host's name has an underscore, as a container's often has. */
     record Postgres(URI uri) implements DatabaseAddress {
         @Override
         public Connection connect() throws SQLException {
@@ -68,8 +73,11 @@ public sealed interface DatabaseAddress {
             options.setProperty("socketTimeout", "300");
             options.setProperty("logServerErrorDetail", "false"); // Or errors would quote members' data.
             Optional.ofNullable(System.getenv("PGPASSWORD")).ifPresent(given -> options.setProperty("password", given));
-            if (uri.getRawUserInfo() != null) {
-                String[] parts = uri.getRawUserInfo().replace("+", "%2B").split(":", 2);
+            if (startOfHost() > 0) {
+                String[] parts = uri.getRawAuthority()
+                        .substring(0, startOfHost() - 1)
+                        .replace("+", "%2B")
+                        .split(":", 2);
                 for (int index = 0; index < parts.length; index++) {
                     options.setProperty(index == 0 ? "user" : "password", URLDecoder.decode(parts[index], UTF_8));
                 }
@@ -78,9 +86,13 @@ public sealed interface DatabaseAddress {
                     "jdbc:" + this + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()), options);
         }
 
+        private int startOfHost() {
+            return uri.getRawAuthority().lastIndexOf('@') + 1;
+        }
+
         @Override
         public String toString() {
-            return "postgresql://" + uri.getHost() + (uri.getPort() < 0 ? "" : ":" + uri.getPort())
+            return "postgresql://" + uri.getRawAuthority().substring(startOfHost())
                     + (uri.getRawPath().isEmpty() ? "/" : uri.getRawPath());
         }
     }

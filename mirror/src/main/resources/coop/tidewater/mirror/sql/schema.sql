@@ -141,7 +141,7 @@ create table pending (
 create table erasures (post bigint primary key);
 
 create table webhook_queue (
-  url text not null,
+  url text not null,               -- a name that hides the address's secrets
   number bigint not null,
   id text not null,
   body text not null,
