@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { changeClaim, Dues, salted } from "../src/index.ts";
 import { Person } from "./person.ts";
-import { test } from "./town.ts";
+import { type Resident, test } from "./town.ts";
 
 const listOf = (person: Person, name: string) => person.page.getByRole("list", { name, exact: true });
 const openFirstOf = (person: Person, name: string) => listOf(person, name).getByText("What you can do").first().click();
@@ -153,4 +153,47 @@ test("a member closes the account in two steps, saves all of it, and is admitted
   await steward.submit({ "The account that moves": ann.number }, "Admit it");
   await agree(steward);
   await expect(anns.card("Your membership")).toContainText("This account is in co-op 0");
+});
+
+const bills = (creditor: Resident, debtor: Resident, name: string, amount: bigint) =>
+  creditor.does(changeClaim(creditor.account, "bill", { party: debtor.account, name, amount }));
+
+test("a request that is named like an invoice is paid once from two devices", async ({ town }) => {
+  const [ann, roofer] = [await town.enrol(), await town.enrol()];
+  await bills(roofer, ann, "Roof", 100n);
+  const link = (await town.network.commons("link", "request", roofer.number, "30", "--reference", "Roof")).trim();
+  const [phone, laptop] = [await ann.phone(), await ann.phone()];
+  for (const device of [phone, laptop]) {
+    await device.paste(link);
+    await device.press("Review");
+    await expect(device.dialog).toContainText("Then 70 credits is left");
+  }
+  await agree(phone);
+  await town.network.settle();
+  await laptop.confirm();
+  await expect(laptop.log).toContainText(/paid already|already paid/i);
+  expect((await ann.state())?.balance).toBe(970n);
+});
+
+test("an invoice warns of an equal payment that came before it", async ({ town }) => {
+  const [ann, baker] = [await town.enrol(), await town.enrol()];
+  await ann.does({ kind: "transfer", recipient: baker.account, amount: 7n, reference: "No. 9" });
+  await bills(baker, ann, "No. 9", 7n);
+  const anns = await ann.phone();
+  await anns.unfold("Invoices to you (1)");
+  await openFirstOf(anns, "Asked of you");
+  await anns.press("Pay it");
+  await expect(anns.dialog).toContainText(/You paid an equal part.*Pay once more/);
+});
+
+test("what is typed for one invoice does not appear in another", async ({ town }) => {
+  const [ann, baker] = [await town.enrol(), await town.enrol()];
+  for (const name of ["No. 1", "No. 2"]) await bills(baker, ann, name, 40n);
+  const anns = await ann.phone();
+  await anns.unfold("Invoices to you (2)");
+  const items = listOf(anns, "Asked of you").getByRole("listitem");
+  await openFirstOf(anns, "Asked of you");
+  await items.first().getByLabel("How much you pay").fill("5");
+  await items.last().getByText("What you can do").click();
+  await expect(items.last().getByLabel("How much you pay")).toHaveValue("40");
 });

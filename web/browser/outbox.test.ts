@@ -1,4 +1,5 @@
 /** The library's outbox in a folder, as a program would use it. */
+import { writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { FolderStore } from "../src/folder-store.ts";
 import { AlreadyPaid, AlreadyWaiting, Member, Outbox, type OutboxOptions } from "../src/index.ts";
@@ -12,6 +13,7 @@ test("a program that is stopped, or started twice at once, pays once", async ({ 
 
   const stop = new AbortController();
   await expect(start({ signal: stop.signal, onChange: () => stop.abort() }).act(pay(10n))).rejects.toThrow("abort");
+  for (const name of ["._copy.action", "newest/.DS_Store"]) writeFileSync(info.outputPath("outbox", name), "\0\u0005");
   const restarted = start();
   await expect(restarted.act(pay(10n))).rejects.toThrow(AlreadyWaiting);
   expect(await restarted.resume()).toMatchObject([{ fate: { kind: "receipted" } }]);

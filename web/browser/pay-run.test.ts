@@ -69,3 +69,13 @@ async function expectTheCommandsFiles(bob: Person, network: Network): Promise<vo
   }
   await bob.press("Back to the newest");
 }
+
+test("a run ends when the ledger refuses its batch", async ({ network }) => {
+  await network.decide({ kind: "setCeiling", coops: [0n], ceiling: 1_000n });
+  await network.settle();
+  await network.commons("credit", "limit", "alice", "500", "--as", "steward");
+  await network.decide({ kind: "setCeiling", coops: [0n], ceiling: 100n });
+  await network.settle();
+  const run = new PaymentRun("wages", [{ recipient: BOB, amount: 1_300n }]);
+  await expect(payRun(network.member("alice"), run)).rejects.toThrow("insufficient funds; 0 of 1 rows");
+});

@@ -30,6 +30,10 @@ test("a poll is opened, voted on once, and its tally checked", async ({ town }) 
   await late.does({ kind: "join", space });
   const ballot = { kind: "castBallot", space, poll: 1n, roll: 0n, choices: [1n] } as const;
   expect((await late.act(ballot)).receipt.inclusion.outcome.verdict).toBe("not on roll");
+  const lates = await late.phone();
+  await lates.visitSpace(Number(space));
+  await expect(lates.card("Polls")).toContainText("You are not on this poll's roll");
+  await expect(lates.page.getByRole("radio")).toHaveCount(0);
   await ben.does(ballot);
   await expect(anns.card("Polls")).toContainText("2 ballots from 2 voters");
   await anns.unfold("Who has voted");
@@ -76,6 +80,7 @@ test("officers adopt bylaws, and the members elect others", async ({ town }) => 
   await expect
     .poll(async () => (await treasury.state())?.board.trustees.map(({ account }) => account))
     .toEqual([ann.account, cleo.account]);
+  await expect(anns.page.getByRole("button", { name: "Seat them" })).toBeHidden();
   await anns.open("Keys");
   await expect(anns.page.getByText("An election has been called.")).toBeVisible();
 });

@@ -1,6 +1,6 @@
 /** Records in a closed space, between the page, the library and the command. */
 import { expect } from "@playwright/test";
-import { ABSENT, movementsOf, queries, SpaceRecords, sorts } from "../src/index.ts";
+import { ABSENT, exportAccount, feed, movementsOf, queries, SpaceRecords, sorts } from "../src/index.ts";
 import { test } from "./town.ts";
 
 test("of two who book one slot one pays, and no operator reads what for", async ({ town }) => {
@@ -8,6 +8,9 @@ test("of two who book one slot one pays, and no operator reads what for", async 
   const space = await ann.does({ kind: "createClosedSpace", name: "Rooms", showsPast: false });
   await ann.does({ kind: "invite", space, member: ben.account });
   await ben.does({ kind: "join", space });
+  const followed = feed(ann.client, 0n, { spaces: [space], signal: AbortSignal.timeout(60_000) });
+  expect((await followed.next()).value).toMatchObject({ action: { operation: { kind: "createClosedSpace" } } });
+  await followed.return(undefined);
   const [anns, bens] = [await ann.phone(), await SpaceRecords.of(ben, space)];
   const book = (key: string) =>
     anns.submit(
@@ -25,6 +28,8 @@ test("of two who book one slot one pays, and no operator reads what for", async 
     fee,
   );
   expect(movementsOf(first)).toEqual([{ payer: ben.account, ...fee }]);
+  const { actions } = await exportAccount(ben.client, ben.account);
+  expect(actions.map(({ position }) => position)).toContain(first.receipt.inclusion.position);
   await anns.confirm();
   await expect(anns.log).toContainText(/Refused.*meanwhile/);
   await anns.press("Close");

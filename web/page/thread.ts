@@ -93,12 +93,13 @@ export class Thread {
     this.#tendedFor = news;
   }
 
-  /** In a closed space it waits for the outcome, since only the form still has the text to seal again. */
+  /** It waits for the outcome, since after a refusal only the form still has the text. */
   async post(text: Uint8Array): Promise<unknown> {
     const { outbox } = this.session;
-    if (!this.#secrecy) return outbox.send({ kind: "post", space: this.number, body: salted(text) });
     for (let tries = 1; ; tries++) {
-      const errand = await outbox.act(await this.#closed.seal(text));
+      const errand = await outbox.act(
+        this.#secrecy ? await this.#closed.seal(text) : { kind: "post", space: this.number, body: salted(text) },
+      );
       const verdict = errand.fate.kind === "receipted" && errand.fate.entry.receipt.inclusion.outcome.verdict;
       if (verdict !== "keys changed" || tries === MAX_SEALINGS) return verdict === "done";
       await outbox.dismiss(errand);

@@ -1,4 +1,5 @@
 /** All that the ledger holds of one account, each part proved. */
+import type { Operation } from "./actions.ts";
 import type { Client } from "./client.ts";
 import { Dues } from "./dues.ts";
 import type { Trying } from "./failover.ts";
@@ -10,6 +11,7 @@ import type { Sort } from "./tree.ts";
 import { toHex } from "./wire.ts";
 
 const READS_AT_ONCE = 16;
+const ONLY_PAY = new Set<Operation["kind"] | undefined>(["transfer", "sealedTransfer", "payRequest", "collect"]);
 
 export type AccountExport = Awaited<ReturnType<typeof exportAccount>>;
 
@@ -21,11 +23,12 @@ export async function exportAccount(client: Client, account: bigint, trying: Try
     return all;
   };
   const { rows, unit } = await statement(client, account, {}, trying);
-  const positions = rows.flatMap(({ line }) => (line.flow === "none" ? line.position : []));
+  const own = rows.map(({ line }) => line).filter(({ number }) => number !== undefined);
   const actions = [];
-  while (actions.length < positions.length) {
-    const some = positions.slice(actions.length, actions.length + READS_AT_ONCE);
-    actions.push(...(await Promise.all(some.map((position) => signedAt(client, position, trying)))));
+  for (let first = 0; first < own.length; first += READS_AT_ONCE) {
+    const some = own.slice(first, first + READS_AT_ONCE);
+    const signed = await Promise.all(some.map(({ position }) => signedAt(client, position, trying)));
+    actions.push(...signed.filter(({ operation }, at) => some[at]?.flow === "none" || !ONLY_PAY.has(operation?.kind)));
   }
   const dues = new Dues(client, account, trying);
   return {

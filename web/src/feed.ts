@@ -124,14 +124,18 @@ function keptOf(position: bigint, earlier: readonly Header[], { verifier }: Clie
   );
 }
 
-function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: readonly bigint[]): boolean {
+/** Whether a node's feed for those accounts and spaces may have the entry. */
+export function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: readonly bigint[]): boolean {
   const parties = movementsOf(entry).flatMap(({ payer, recipient }) => [payer, recipient]);
   if (accounts.some((account) => parties.includes(account))) return true;
   if (!("action" in entry)) return false;
   const { signer, operation } = entry.action;
+  const hasBounced = operation.kind === "collect" && entry.receipt.inclusion.outcome.verdict === "payer short";
+  if (hasBounced && accounts.includes(operation.payer)) return true;
   // An erasure names only its post, so which space that is in is the node's word.
   if (operation.kind === "erase" && spaces.length > 0) return true;
-  const created = operation.kind === "createSpace" ? entry.receipt.inclusion.outcome.created : undefined;
+  const isNew = operation.kind === "createSpace" || operation.kind === "createClosedSpace";
+  const created = isNew ? entry.receipt.inclusion.outcome.created : undefined;
   const space = "space" in operation ? operation.space : created;
   return accounts.includes(signer) || (space !== undefined && spaces.includes(space));
 }

@@ -28,7 +28,7 @@ export class FolderStore implements OutboxStore {
 
   actions(): string[] {
     this.#finishNewest();
-    return readdirSync(this.folder)
+    return namesIn(this.folder)
       .filter((name) => name.endsWith(".action"))
       .flatMap((name) => ifThere(() => readFileSync(this.#path(name), "utf8")) ?? []);
   }
@@ -66,7 +66,7 @@ export class FolderStore implements OutboxStore {
 
   /** Whoever added the newest action may not have given it its name yet, or may have crashed. */
   #finishNewest(): string {
-    const [id] = readdirSync(this.#path("newest"));
+    const [id] = namesIn(this.#path("newest"));
     if (id === undefined) throw new Error(`${this.#path("newest")} has lost its file; remove that folder`);
     this.#move(`${id}.draft`, `${id}.action`);
     return id;
@@ -98,6 +98,9 @@ export class FolderStore implements OutboxStore {
     return join(this.folder, name);
   }
 }
+
+/** macOS leaves hidden files in a folder that it shows or copies. */
+const namesIn = (folder: string) => readdirSync(folder).filter((name) => !name.startsWith("."));
 
 const fileOfNote = (name: string) => `${toHex(labelledHash(name))}.note`;
 

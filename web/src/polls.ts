@@ -4,6 +4,8 @@ import { KeyNumber } from "./tree.ts";
 import { choice, type Decoded, fixed, flag, list, optional, record, textOfUpTo, varint, where } from "./wire.ts";
 
 export const ROLL_PART = 1_024;
+/** So many accounts share an entry of a roll. */
+export const ROLL_PAGE = 512n;
 const MAX_OPTIONS = 32;
 
 const ascend = (numbers: readonly bigint[]) => numbers.every((number, at) => number > (numbers[at - 1] ?? -1n));

@@ -126,14 +126,16 @@ export async function planRegister(
 function withSeeds(people: readonly RegisterRow[], secret: Uint8Array, register: string): Planned[] {
   const isShared = new Map<string, boolean>();
   for (const person of people.map(({ name }) => foldName(name))) isShared.set(person, isShared.has(person));
+  const detailsOf = (details: readonly string[] = []) => details.map(foldName).filter(Boolean).sort().join("\n");
+  const described = new Set(people.filter(({ details }) => detailsOf(details)).map(({ name }) => foldName(name)));
   const alike = new Map<string, bigint>();
   const ofRegister = text.encode(foldName(register));
-  return people.map(({ name, balance, creditLimit, details = [] }) => {
+  return people.map(({ name, balance, creditLimit, details }) => {
     PersonsName.encode(name);
     if (typeof balance !== "bigint" || typeof creditLimit !== "bigint" || creditLimit < 0n)
       throw refusal(`the balance and the limit of ${name} must be bigints, and the limit not negative`);
-    const apart = isShared.get(foldName(name)) ? details.map(foldName).filter(Boolean).sort() : [];
-    const person = [foldName(name), ...apart].join("\n");
+    const folded = foldName(name);
+    const person = isShared.get(folded) && described.has(folded) ? `${folded}\n${detailsOf(details)}` : folded;
     const count = (alike.get(person) ?? 0n) + 1n;
     alike.set(person, count);
     return {

@@ -25,7 +25,7 @@ const payments = (unit: Unit): SheetKind<"account" | "credits" | "reference"> =>
 const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balance" | "limit"> => ({
   columns: {
     name: { otherHeadings: ["membername", "fullname", "member", "lastname", "surname", "familyname"] },
-    firstname: { otherHeadings: ["givenname", "forename"], isOptional: true },
+    firstname: { otherHeadings: ["givenname", "forename", "firstnames", "givennames", "forenames"], isOptional: true },
     surname: { otherHeadings: ["lastname", "familyname"], isOptional: true },
     balance: {
       otherHeadings: headingsIn(unit, "balance", "openingbalance", "credits", "amount"),

@@ -4,7 +4,7 @@ import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { entriesFrom } from "./lists.ts";
 import type { Member } from "./member.ts";
-import { type PollKey, ROLL_PART } from "./polls.ts";
+import { type PollKey, ROLL_PAGE, ROLL_PART } from "./polls.ts";
 import { queries } from "./queries.ts";
 import type { Receipt } from "./receipts.ts";
 import { sorts } from "./sorts.ts";
@@ -71,6 +71,21 @@ export async function* votersOf(
   for await (const { key, value } of under(client, sorts.voters, space, roll, trying)) {
     for (let place = 0; place < 8 * value.length; place++) if (hasBit(value, place)) yield key.account + BigInt(place);
   }
+}
+
+export async function isOnRoll(
+  client: Client,
+  space: bigint,
+  roll: bigint,
+  account: bigint,
+  trying: Trying = {},
+): Promise<boolean> {
+  const place = account % ROLL_PAGE;
+  const { value } = await client.read(
+    queries.entry(sorts.voters, space, { number: roll, account: account - place }),
+    trying,
+  );
+  return value !== undefined && hasBit(value, Number(place));
 }
 
 export async function* ballotsOf(

@@ -11,6 +11,7 @@ import {
   statementAsOfx,
   Unit,
 } from "../src/index.ts";
+import { NO_LINES } from "../src/lines.ts";
 import { accountInCell } from "../src/names.ts";
 
 /** It has either a text or a file, and either its rows or words of its refusal. */
@@ -109,4 +110,32 @@ test("a statement's files have the device's days", (context) => {
   assert.match(statementAsOfx(statement, new Uint8Array(32)), /<DTEND>20270131233000\.000\[-08]</);
   process.env.TZ = "Asia/Kolkata";
   assert.match(statementAsCsv(statement), /,2027-02-01T13:00:00\+05:30,closing/);
+  assert.match(statementAsOfx(statement, new Uint8Array(32)), /<DTEND>20270201123000\.000\[\+05]</);
+  process.env.TZ = "America/St_Johns";
+  assert.match(statementAsOfx(statement, new Uint8Array(32)), /<DTEND>20270201043000\.000\[-03]</);
+});
+
+test("a statement's files spell a reference that does not open as the command does", () => {
+  const reference = `sealed:0:${"ab".repeat(20)}`;
+  const line = {
+    position: 1n,
+    time: 1n,
+    number: 0n,
+    verdict: "done",
+    flow: "paid",
+    counterparty: 2n,
+    amount: 5n,
+    reference,
+  } as const;
+  const rows = [{ line, balance: 0n, before: NO_LINES }];
+  const statement = {
+    account: 1n,
+    unit: Unit.CREDITS,
+    period: { from: 0n, until: 2n },
+    opening: 5n,
+    closing: 0n,
+    rows,
+  };
+  assert.match(statementAsCsv(statement), /,\(sealed\),-5,/);
+  assert.match(statementAsOfx(statement, new Uint8Array(32)), /<MEMO>\(sealed\)</);
 });

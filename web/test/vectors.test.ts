@@ -32,6 +32,7 @@ import {
   type WholePost,
 } from "../src/state.ts";
 import { decode, fromHex, hasBit, record, toHex, varint } from "../src/wire.ts";
+import { concerned } from "./concerns.ts";
 import { Federation, rosterOf } from "./federation.ts";
 import { foreseen } from "./forecasts.ts";
 import { opened } from "./sealed-posts.ts";
@@ -58,6 +59,12 @@ function each(kind: string, check: (vector: Vector) => Promise<unknown>): void {
     });
   }
 }
+
+test("a filtered feed takes what a node sends", () => {
+  for (const { name, given, concerns, result } of vectors.actions) {
+    if (result !== "rejected") assert.equal(concerned(fromHex(given)), concerns, name);
+  }
+});
 
 each("paymentNames", async ({ given }) => foldName(given));
 each("requestMarks", async ({ given }) => {

@@ -20,7 +20,8 @@ import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Payment, Receipt } from "../src/receipts.ts";
 import { sorts } from "../src/sorts.ts";
 import { leafOfAccount } from "../src/state.ts";
-import { bytes, concat, MAX_VARINT, toHex } from "../src/wire.ts";
+import { bytes, concat, fromHex, MAX_VARINT, toHex } from "../src/wire.ts";
+import { concerned } from "./concerns.ts";
 import { editOf, Federation, KEY, MEMBERS, rosterOf, SALT, SEED, utf8 } from "./federation.ts";
 import { forecastVectors } from "./forecasts.ts";
 import { FALSE_PAGES, LINES, pageOfLines } from "./lines.ts";
@@ -476,7 +477,9 @@ const vectors = {
     vector("one wrong digit", (code.startsWith("0") ? "1" : "0") + code.slice(1)),
     vector("only the key", toHex(KEY.publicKey)),
   ],
-  actions: await actions(),
+  actions: (await actions()).map((action) =>
+    action.result === REJECTED ? action : { ...action, concerns: concerned(fromHex(action.given)) },
+  ),
   receiptFiles: await receiptFiles(),
   answers: answers(),
   chain: toHex(LineChain.encode(walked.end)),

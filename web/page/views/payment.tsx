@@ -68,7 +68,7 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   const isJustThisMonth = rent && owed.every((due) => due.month === rent.month && due.left === amount);
   const plan =
     !isJustThisMonth && (owed.length > 0 || claimCodeIn(terms.made))
-      ? await planClaim(own, payee.account, terms, owed)
+      ? await planClaim(own, payee.account, terms, owed, lines ?? [])
       : rent
         ? await planRent(session, rent, rents, lines ?? [])
         : await planTransfer(own, payee.account, terms, rents, lines ?? []);
@@ -136,17 +136,25 @@ export async function owedUnder(
 }
 
 async function planClaim(
-  { session, account }: Governed,
+  own: Governed,
   recipient: bigint,
-  { amount, reference, made, month }: Terms,
+  terms: Terms,
   owed: readonly Due[],
+  lines: readonly Line[],
 ): Promise<Plan> {
+  const { session, account } = own;
+  const { amount, reference, made, month } = terms;
   const code = claimCodeIn(made);
   const left = owed.reduce((sum, due) => sum + due.left, 0n);
   if (amount > left && (!code || code.debtor === account))
     throw new RangeError(
       left > 0n ? `Only ${credits(left)} is left of “${reference}”.` : `Nothing is left to pay of “${reference}”.`,
     );
+  const note = owed[0]
+    ? `This goes to ${claimWords(owed[0])}${owed.length > 1 ? " first" : ""}. Then ${credits(left - amount)} is left to pay.`
+    : "This is an invoice that others may pay too. The ledger refuses more than is left of it.";
+  // Only as the request that it is will the ledger pay it once.
+  if (made !== undefined && !code) return { ...(await planTransfer(own, recipient, terms, [], lines)), note };
   const meant = owed.find((due) => due.month === month) ?? owed[0];
   const collection = meant?.left === amount && !meant.mandate?.held && collectionOfDue(meant);
   if (collection) return { operation: collection, note: `This pays the rest of ${claimWords(meant)}.`, warnings: [] };
@@ -155,17 +163,37 @@ async function planClaim(
     recipient,
     amount,
     reference,
-    made: code && made ? made : claimCode(account),
+    made: made ?? claimCode(account),
   } as const;
   const after = await session.outbox.lastPaid(operation);
+  const { same, unread } = await paymentsLike(session, recipient, terms, lines);
+  const earlier = same ?? after;
   return {
     operation,
-    note: owed[0]
-      ? `This goes to ${claimWords(owed[0])}${owed.length > 1 ? " first" : ""}. Then ${credits(left - amount)} is left to pay.`
-      : "This is an invoice that others may pay too. The ledger refuses more than is left of it.",
-    warnings: [after && `You paid an equal part on ${when(after.time)}. Go on only if you mean to pay another.`],
-    isRepeat: after !== undefined,
+    note,
+    warnings: [
+      earlier ? `You paid an equal part on ${when(earlier.time)}. Go on only if you mean to pay another.` : unread,
+    ],
+    isRepeat: earlier !== undefined,
     after,
+  };
+}
+
+/** The newest of the lines that paid the very same, and a warning of one that may have. */
+async function paymentsLike(
+  { references }: Session,
+  recipient: bigint,
+  { amount, reference }: Terms,
+  lines: readonly Line[],
+) {
+  const alike = lines.filter(
+    (line) => line.flow === "paid" && line.counterparty === recipient && line.amount === amount,
+  );
+  await references.open(alike);
+  const unread = alike.find((line) => references.textOf(line) === undefined);
+  return {
+    same: alike.find((line) => isSameName(references.textOf(line) ?? line.reference, reference)),
+    unread: unread && `You paid them as much on ${when(unread.time)}, with a reference that this device cannot read.`,
   };
 }
 
@@ -215,13 +243,8 @@ async function planTransfer(
   const asked = made === undefined ? undefined : ({ ...transfer, kind: "payRequest", made } as const);
   const [search] = await Promise.allSettled([asked && paymentOfOldRequest(client, session.account, asked, once)]);
   const old = search.status === "fulfilled" ? search.value : undefined;
-  const alike = lines.filter(
-    (line) => line.flow === "paid" && line.counterparty === recipient && line.amount === amount,
-  );
-  await session.references.open(alike);
-  const earlier =
-    alike.find((line) => isSameName(session.references.textOf(line) ?? line.reference, reference)) ?? old ?? after;
-  const unread = alike.find((line) => session.references.textOf(line) === undefined);
+  const { same, unread } = await paymentsLike(session, recipient, transfer, lines);
+  const earlier = same ?? old ?? after;
   const request = isInVersion1 ? undefined : asked;
   // The ledger would refuse either as a request, so if the member goes on it is a plain transfer.
   const status = request && (await requestStatus(client, session.account, request, once));
@@ -234,9 +257,7 @@ async function planTransfer(
     warnings: [
       earlier &&
         `You have paid the very same already: on ${when(earlier.time)}, at position ${earlier.position}. Go on only if you mean to pay a second time.`,
-      !earlier &&
-        unread &&
-        `You paid them as much on ${when(unread.time)}, with a reference that this device cannot read.`,
+      !earlier && unread,
       !earlier &&
         isNamePaid &&
         "You have paid a request for the very same before. Go on only if you mean to pay a second time.",

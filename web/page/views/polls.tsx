@@ -10,6 +10,7 @@ import {
   tallyProof,
   votersOf,
 } from "../../src/index.ts";
+import { isOnRoll } from "../../src/space-polls.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { Card, download, Folded, Form, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
@@ -67,23 +68,12 @@ function PollView(shown: Shown) {
     const { answer } = await session.connection.read(queries.entry(sorts.polls, space, number));
     download(`space-${space}-poll-${number}.tally`, tallyProof(client.verifier, space, number, answer));
   };
-  const slate = isWon(poll, time) && time < poll.closes + SEATING_MILLIS && poll.election?.slate;
   const mayClear = poll.convener === session.account && time >= poll.closes + (poll.ballots > 0n ? KEPT_MILLIS : 0n);
   return (
     <article class="poll" aria-label={`Poll ${number}`}>
       <Tally {...shown} />
       {time < poll.closes && <Ballot {...shown} />}
-      {slate && (
-        <ConfirmedForm
-          button="Seat them"
-          review={() => ({
-            title: `Seat ${slateWords(slate)}?`,
-            says: ["The old officers' approvals end, and monthly payments wait until the new ones confirm them."],
-            button: "Yes, seat them",
-            act: () => session.outbox.send({ kind: "seatBoard", space, poll: number, slate }),
-          })}
-        />
-      )}
+      {isWon(poll, time) && time < poll.closes + SEATING_MILLIS && <Seating {...shown} />}
       <Folded summary={`Who may vote: roll ${poll.roll}`}>
         <p>
           The poll was opened by <Who session={session} account={poll.convener} />.
@@ -122,6 +112,26 @@ function PollView(shown: Shown) {
   );
 }
 
+/** Seating a board ends the term for which it was elected. */
+function Seating({ session, space, number, poll: { election } }: Shown) {
+  const look = async () =>
+    election && session.connection.read(queries.entry(sorts.bylaws, space, election.slate.treasury));
+  const constitution = useWatched(look, [session.receipts]).value;
+  if (!election || !constitution || (constitution.value?.term ?? election.term) !== election.term) return null;
+  const { slate } = election;
+  return (
+    <ConfirmedForm
+      button="Seat them"
+      review={() => ({
+        title: `Seat ${slateWords(slate)}?`,
+        says: ["The old officers' approvals end, and monthly payments wait until the new ones confirm them."],
+        button: "Yes, seat them",
+        act: () => session.outbox.send({ kind: "seatBoard", space, poll: number, slate }),
+      })}
+    />
+  );
+}
+
 const choiceWords = ({ poll }: Shown, choices: readonly bigint[]) =>
   choices.map((place) => `“${poll.question.options[Number(place)]}”`).join(", ") || "none of them";
 
@@ -130,6 +140,8 @@ function Ballot(shown: Shown) {
   const { options, mostChoices } = poll.question;
   const own = queries.entry(sorts.ballots, space, { number, account: session.account });
   const reading = useWatched(() => session.connection.read(own), [session.receipts]).value;
+  const { client, once } = session.connection;
+  const mayVote = useWatched(() => isOnRoll(client, space, poll.roll, session.account, once)).value;
   const cast = reading?.value;
   const isBinding = session.access?.keys.some((key) => cast?.keyMark.every((byte, at) => byte === key[at]));
   const review = (choices: bigint[]): Question => ({
@@ -156,7 +168,8 @@ function Ballot(shown: Shown) {
           {!isBinding && " The device that did so is gone, so you may vote anew."}
         </p>
       )}
-      {reading && !isBinding && (
+      {mayVote === false && <p>You are not on this poll's roll.</p>}
+      {reading && mayVote && !isBinding && (
         <>
           <ConfirmedForm button="Vote" review={reviewChosen}>
             {options.map((option, place) => (

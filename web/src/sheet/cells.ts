@@ -5,7 +5,8 @@ import { type DecimalMark, isAmbiguous, type Unit } from "../unit.ts";
 /** Also what a spreadsheet has made a date of. */
 export const ACCOUNT_FORM = /^([#'="]*\d+\p{Pd}\d\d"?|\d{4}[-/]\d\d[-/]01)$/u;
 
-const ROUNDED_OR_FAILED = /^(\d([.,]\d+)?[eE]\+\d+|#(N\/A|NAME\?|(REF|VALUE|NUM|NULL|DIV\/0)!))$/;
+const ROUNDED_OR_FAILED =
+  /^(\d([.,]\d+)?[eE]\+\d+|#(N\/A|NAME\?|(REF|VALUE|NUM|NULL|SPILL|CALC|ERROR|FIELD|BLOCKED|CONNECT|BUSY|UNKNOWN|DIV\/0)!))$/;
 const MAX_AMOUNT = 10n ** 18n - 1n;
 /** A spreadsheet keeps so many digits, so it may have rounded a longer number. */
 export const MAX_EXACT_DIGITS = 15;

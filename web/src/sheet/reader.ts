@@ -15,6 +15,10 @@ const ROWS_OF_A_TELLING_SUM = 3;
 const COULD_BE_A_TOTAL =
   "its balance is the sum of the rows above: call it Total if it is one, and otherwise move it up";
 
+/** Sum is a surname too. */
+const saysTotal = (cell: string) => TOTAL.test(cell) && cell.toLowerCase() !== "sum";
+const isLikeATotal = ({ cells }: SheetLine) => cells.some((cell) => LIKE_A_TOTAL.test(cell));
+
 /** What a sheet may leave open. */
 export interface Dialect {
   /** That of a text without a byte order mark, such as `windows-1252`. Otherwise it is UTF-8. */
@@ -159,7 +163,10 @@ class Body<Name extends string> {
   #sum = 0n;
   #sumAtLastTotal = 0n;
   #rowsWithAmounts = 0;
-  #lastLineIfASum: SheetLine | undefined;
+  #hasTotal = false;
+  #first: { readonly line: SheetLine; readonly amount: bigint } | undefined;
+  /** Why the sheet is refused if it ends here. */
+  #doubt = "";
   #isRagged = false;
   #hasSoughtMark = false;
   #lineOfSplitNumber: SheetLine | undefined;
@@ -181,7 +188,9 @@ class Body<Name extends string> {
         `the column '${doubtful}' could be the ${name}: call it '${name}' to publish it, or 'note' to keep it to yourself`,
       );
       demand(
-        !grid.hides?.(place) || name === kind.key?.column,
+        !grid.hides?.(place) ||
+          (name === kind.key?.column &&
+            header.cells.filter((heading) => [name, ...column.otherHeadings].includes(fold(heading))).length === 1),
         `the column '${header.cells[place]}' is hidden: show it, or rename it`,
       );
       this.#places.set(name, place);
@@ -233,13 +242,22 @@ class Body<Name extends string> {
   }
 
   /**
-   * Sorting a sheet may move its header down among the rows. Only their order then tells names that stand alone from titles.
+   * Sorting a sheet may move its header down among the rows. Names that stand alone above it are then told from titles only
+   * by their order or their number, and because sorting leaves no empty row.
    *
    * @param top the sheet's first lines, with the titles and the header
    */
   requireTitles(titles: readonly SheetLine[], top: readonly SheetLine[]): void {
-    const initials = top.map((line) => fold(this.cell(line, requiredOf(this.kind)[0]?.[0] as Name)).slice(0, 1));
-    const isSorted = initials.every((initial, index) => initial >= (initials[index - 1] ?? ""));
+    const initials = top.map((line) =>
+      fold(this.cell(line, requiredOf(this.kind)[0]?.[0] as Name))
+        .normalize("NFD")
+        .slice(0, 1),
+    );
+    const isOneColumn = this.header.cells.filter(Boolean).length === 1;
+    const isSorted =
+      titles.at(-1)?.number === this.header.number - 1 &&
+      (initials.every((initial, index) => initial >= (initials[index - 1] ?? "")) ||
+        (isOneColumn && titles.length > 1));
     for (const line of titles) {
       const isLone = !isSorted && line.cells.filter(Boolean).length === 1;
       // Its word must be longer than "none", which may stand for an amount.
@@ -261,7 +279,6 @@ class Body<Name extends string> {
     const named = this.header.cells;
     if (line.cells.length === named.length && line.cells.every((cell, place) => cell === named[place])) return false;
     if (this.grid.separator) this.#checkCuts(line, this.grid.separator);
-    this.#lastLineIfASum = undefined;
     const summed = this.cell(line, this.kind.summed);
     const amount = summed ? this.rowOf(line).amountOrZero(this.kind.summed) : undefined;
     if (!this.#isTotal(line)) {
@@ -276,6 +293,8 @@ class Body<Name extends string> {
       `the total is ${this.unit.plain(amount ?? 0n)}, but the rows above it add up to ${this.unit.plain(this.#sum)}`,
     );
     this.#sumAtLastTotal = this.#sum;
+    this.#hasTotal = true;
+    this.#doubt = "";
     return false;
   }
 
@@ -289,9 +308,16 @@ class Body<Name extends string> {
       ),
       `it names the columns again, but not as line ${this.header.number} does: remove one of the two`,
     );
-    if (amount === 0n || ![this.#sum, this.#sum - this.#sumAtLastTotal].includes(amount)) return;
-    demand(!line.cells.some((cell) => LIKE_A_TOTAL.test(cell)), COULD_BE_A_TOTAL);
-    if (this.#rowsWithAmounts >= ROWS_OF_A_TELLING_SUM) this.#lastLineIfASum = line;
+    if (amount !== 0n) {
+      demand(!line.cells.some(saysTotal), "it is called a total, but has a name too: remove one of the two");
+      const isASum = [this.#sum, this.#sum - this.#sumAtLastTotal].includes(amount);
+      demand(!(isASum && isLikeATotal(line)), COULD_BE_A_TOTAL);
+      this.#doubt =
+        isASum && this.#rowsWithAmounts >= ROWS_OF_A_TELLING_SUM ? `line ${line.number}: ${COULD_BE_A_TOTAL}` : "";
+      this.#first ??= { line, amount };
+    }
+    if (this.#hasTotal)
+      this.#doubt = `line ${line.number}: it is below the last total: move it up if it is a member, and otherwise remove it`;
   }
 
   /** Where any text could be a row, a label such as "Total (40 members)" counts too. The sum then confirms it, or the sheet is refused. */
@@ -300,7 +326,7 @@ class Body<Name extends string> {
     const labels = amount && this.#isRow(line) ? line.cells.filter((_, place) => read.includes(place)) : line.cells;
     const [label = "", ...others] = labels.filter((cell) => cell !== amount && /\p{L}/u.test(cell));
     if (others.length > 0) return false;
-    if (!amount) return TOTAL.test(label) && label.toLowerCase() !== "sum";
+    if (!amount) return saysTotal(label);
     return TOTAL.test(label.replace(CURRENCY_AT_THE_END, "")) || LONG_TOTAL.test(label);
   }
 
@@ -333,7 +359,14 @@ class Body<Name extends string> {
   }
 
   requireASoundEnd(): void {
-    demand(!this.#lastLineIfASum, `line ${this.#lastLineIfASum?.number}: ${COULD_BE_A_TOTAL}`);
+    demand(!this.#doubt, this.#doubt);
+    const first = this.#hasTotal ? undefined : this.#first;
+    if (first && (this.#rowsWithAmounts > ROWS_OF_A_TELLING_SUM || isLikeATotal(first.line))) {
+      demand(
+        2n * first.amount !== this.#sum,
+        `line ${first.line.number}: its balance is the sum of the rows below: remove it if it is a total, and otherwise move it down`,
+      );
+    }
     // Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two.
     demand(
       !(this.#isRagged && this.#lineOfSplitNumber),

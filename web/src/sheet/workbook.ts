@@ -9,7 +9,8 @@ const MAX_UNPACKED_MEGABYTES = 256;
 const DAY_MILLIS = 86_400_000;
 const EXCELS_DAY_ZERO = new Date("1899-12-31");
 
-const LITERALS = /"[^"]*"|\[(?![hms]+])[^\]]*]|[\\_*]./g;
+const LITERALS = /"[^"]*"|\[(?![hmsHMS]+])[^\]]*]|[\\_*]./g;
+const PADDING = /[_*].|\\? |" *"|\[[^\]]*]/g;
 const DATE = /yy|mmm|m.?d|d.?m/i;
 const TIME_OR_PERCENT = /[hs%]|\[m/i;
 const AS_IT_IS = /^(general|@)$/i;
@@ -104,13 +105,20 @@ function storedCell(value: CellValue, cell: Cell | undefined): StoredCell {
     if (isTimeOrPercent) return { text: text.slice(11, 19), doubt: "noAmount" };
     return { text: text.slice(0, 10), doubt: ISO_DATE.test(format) ? undefined : "format" };
   }
-  if (typeof value !== "number") return { text: String(value) };
+  if (typeof value !== "number") return { text: String(value), doubt: changesTexts(format) ? "format" : undefined };
   if (Math.abs(value) >= 10 ** MAX_EXACT_DIGITS) return { text: value.toExponential(6) };
   const [, before = "", zeros, after = ""] = SERIAL.exec(format) ?? [];
   if (zeros && Number.isInteger(value) && value >= 0)
     return { text: unquoted(before) + String(value).padStart(zeros.length, "0") + unquoted(after), number: value };
   const doubt = isTimeOrPercent ? "noAmount" : "format";
   return { text: String(value), number: value, doubt: AS_IT_IS.test(format) ? undefined : doubt };
+}
+
+/** A format's last section is for texts, if it is the fourth or has their sign. */
+function changesTexts(format: string): boolean {
+  const sections = format.replace(PADDING, "").split(";");
+  const last = sections.at(-1) ?? "";
+  return (sections.length === 4 || last.includes("@")) && !AS_IT_IS.test(last);
 }
 
 const unquoted = (literals: string) => literals.replace(/"([^"]*)"|\\(.)/g, "$1$2");

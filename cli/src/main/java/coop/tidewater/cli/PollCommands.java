@@ -9,7 +9,9 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Lists;
 import coop.tidewater.client.SpacePolls;
 import coop.tidewater.client.TallyProof;
+import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.Question;
@@ -92,18 +94,34 @@ final class PollCommands {
                         + Poll.MAX_LENGTH.toDays() + " days");
             }
             // A repeat would draw up another roll, so the outbox would not know it.
+            finishEarlier(acting, session, space, question);
             Optional<Map.Entry<Long, Poll>> equal = Lists.of(session.client(), Sorts.POLLS, space)
                     .filter(entry -> entry.getValue().convener() == acting.signersAccount()
                             && entry.getValue().question().equals(question)
                             && entry.getValue().closesMillis() == closesMillis)
                     .findFirst();
             if (equal.isPresent()) {
-                throw new CommandException("nothing was sent, because you have opened that already, as poll "
+                throw new CommandException("no second poll was opened, because you have opened that already, as poll "
                         + equal.get().getKey());
             }
             roll = givenRoll == null ? voters.draw(acting, session, space, quorum) : givenRoll;
         }
         acting.perform(new Operation.OpenPoll(space, roll, question, quorum, closesMillis));
+    }
+
+    private static void finishEarlier(Acting acting, Session session, long space, Question question)
+            throws IOException {
+        Outbox outbox = session.outbox();
+        for (Action earlier : outbox.folder()
+                .pending(action -> action.signer() == acting.signersAccount()
+                        && action.operation() instanceof Operation.OpenPoll poll
+                        && poll.space() == space
+                        && poll.question().equals(question))) {
+            session.explaining(
+                    () -> outbox.deliver(earlier, acting.key().secret().publicKey()));
+            session.keepPosition();
+            outbox.folder().remove(earlier);
+        }
     }
 
     @Command(

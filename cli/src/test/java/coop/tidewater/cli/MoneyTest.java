@@ -245,6 +245,8 @@ class MoneyTest {
 
         Files.writeString(file, "Ann Lee,new\n", StandardOpenOption.APPEND);
         assertThat(network.fails(invite)).contains("nothing was sent", "namesake", "could be Ann Lee");
+        Files.writeString(file, Files.readString(file).replace("Ann Lee,new", "Ann Lee,"));
+        assertThat(network.fails(invite)).contains("nothing was sent", "could be Ann Lee");
     }
 
     /** From a folder that knows no node. */

@@ -3,12 +3,16 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.poll.Question;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,6 +21,37 @@ import org.junit.jupiter.api.io.TempDir;
 /** Polls and elections, by the command, at private nodes. */
 @Timeout(300)
 class PollCommandsTest {
+    @Test
+    void aRepeatFinishesThePollThatWasLeftPending(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            String until = LocalDate.now(ZoneOffset.UTC).plusDays(2).toString();
+            network.succeeds("space create Members --as alice");
+            network.succeeds("poll roll 1 --as alice");
+            Wallet wallet = network.wallet();
+            var opening = new Operation.OpenPoll(
+                    1, 0, new Question("Roof?", List.of("Yes", "No"), 1), 1, new Deadline().convert(until));
+            Action left = Action.sign(
+                    wallet.network().id(),
+                    0,
+                    wallet.key("alice").secret(),
+                    20,
+                    System.currentTimeMillis() + 240_000,
+                    opening);
+            for (Path file : List.of(
+                    wallet.path().resolve("pending/" + left.id().toString().substring(0, 16) + ".action"),
+                    folder.resolve("late"))) {
+                Files.writeString(file, HexFormat.of().formatHex(left.bytes()));
+            }
+
+            assertThat(network.fails("poll open 1 Roof? --quorum 1 --as alice --until " + until))
+                    .contains("already, as poll 1");
+            network.succeeds("send @late");
+            assertThat(network.succeeds("poll list 1"))
+                    .containsOnlyOnce("Roof?")
+                    .containsOnlyOnce("Roll ");
+        }
+    }
+
     @Test
     void membersDecideAndElect(@TempDir Path folder) throws IOException {
         try (var network = new SmallNetwork(folder, true)) {

@@ -59,6 +59,14 @@ class SlipsTest {
     }
 
     @Test
+    void keysThatWereCopiedOnAMacAreListed(@TempDir Path folder) throws IOException {
+        var terminal = new Terminal(folder);
+        terminal.succeeds("own", "key new dana");
+        Files.write(folder.resolve("own/keys/._dana.key"), new byte[] {0, 5, 22, 7});
+        assertThat(terminal.succeeds("own", "key list")).containsOnlyOnce("dana");
+    }
+
+    @Test
     void aTimeMayFollowItsDayAfterASpace() {
         assertThat(new Deadline().convert("2027-03-01 18:00")).isEqualTo(new Deadline().convert("2027-03-01T18:00"));
     }

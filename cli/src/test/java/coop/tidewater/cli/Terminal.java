@@ -20,7 +20,9 @@ record Terminal(Path folder) {
     }
 
     List<String> arguments(String wallet, String line) {
-        return List.of((line + " --dir=@" + wallet).replaceAll("@(?!127\\.)", Matcher.quoteReplacement(folder + "/")).split(" "));
+        return List.of((line + " --dir=@" + wallet)
+                .replaceAll("@(?!127\\.)", Matcher.quoteReplacement(folder + "/"))
+                .split(" "));
     }
 
     Result run(String wallet, String line) {

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -66,8 +67,21 @@ public record AccountExport(
         return Statement.of(client, number, Statement.Period.ALL, record)
                 .unopenedEntries()
                 .map(Statement.Entry::line)
-                .filter(line -> line.flow() == StatementLine.Flow.NONE)
-                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, line -> signedAt(line.position(), client)));
+                .filter(line -> line.number() != StatementLine.NOT_SIGNED)
+                .gather(Gatherers.mapConcurrent(
+                        READS_AT_ONCE,
+                        line -> Optional.of(signedAt(line.position(), client))
+                                .filter(signed ->
+                                        line.flow() == StatementLine.Flow.NONE || !onlyPays(signed.action()))))
+                .flatMap(Optional::stream);
+    }
+
+    private static boolean onlyPays(Transaction signed) {
+        return signed instanceof Action action
+                && switch (action.operation()) {
+                    case Operation.Transfer _, SealedTransfer _, Operation.PayRequest _, Operation.Collect _ -> true;
+                    default -> false;
+                };
     }
 
     private static Signed signedAt(long position, LedgerClient client) {

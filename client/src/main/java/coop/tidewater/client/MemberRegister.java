@@ -2,7 +2,6 @@ package coop.tidewater.client;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
@@ -61,25 +60,33 @@ public record MemberRegister(String name, List<Row> rows) {
      * rows that are alike in both go by their order.
      */
     List<Hash> ticketSeeds(Hash secret) {
-        Map<String, Long> namesakes = rows.stream().collect(groupingBy(row -> PaymentName.fold(row.name), counting()));
+        Map<String, List<Row>> toldApart =
+                new HashMap<>(rows.stream().collect(groupingBy(row -> PaymentName.fold(row.name))));
+        toldApart
+                .values()
+                .removeIf(all -> all.size() == 1
+                        || all.stream().allMatch(row -> detailsOf(row).isEmpty()));
         var alike = new HashMap<String, Integer>();
         var seeds = new ArrayList<Hash>(rows.size());
         String register = PaymentName.fold(name);
         for (Row row : rows) {
             String person = PaymentName.fold(row.name);
-            if (namesakes.getOrDefault(person, 0L) > 1) {
-                person += row.details.stream()
-                        .map(PaymentName::fold)
-                        .filter(detail -> !detail.isEmpty())
-                        .sorted()
-                        .map(detail -> "\n" + detail)
-                        .collect(joining());
+            if (toldApart.containsKey(person)) {
+                person += "\n" + detailsOf(row);
             }
             var out = new Encoder().text("commons/ticket/1");
             secret.encode(out);
             seeds.add(Hash.of(out.text(register).text(person).varint(alike.merge(person, 1, Integer::sum))));
         }
         return seeds;
+    }
+
+    private static String detailsOf(Row row) {
+        return row.details.stream()
+                .map(PaymentName::fold)
+                .filter(detail -> !detail.isEmpty())
+                .sorted()
+                .collect(joining("\n"));
     }
 
     static String markOf(PublicKey ticket) {

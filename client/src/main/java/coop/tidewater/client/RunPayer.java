@@ -168,13 +168,15 @@ public final class RunPayer {
      *
      * @return false if the run was finished already, so that nothing new was paid
      * @throws IOException only from the listener
-     * @throws RunRefusedException as {@link #check} does
+     * @throws RunRefusedException as {@link #check} does, or if the ledger refuses a batch
      * @throws CompletionException around a {@link LedgerException}, if the nodes give no answer in time
      */
     public boolean pay(Listener listener) throws IOException, InterruptedException {
         RunRecord before = check();
         for (RunRecord record = before; !record.unpaid().isEmpty(); record = check()) {
-            if (!sendUnpaid(record, listener)) {
+            Optional<Reply> setback = sendUnpaid(record, listener);
+            if (setback.isPresent()) {
+                requireRace(setback.get(), record);
                 yieldToOthers(listener);
             }
         }
@@ -182,8 +184,27 @@ public final class RunPayer {
         return !before.unpaid().isEmpty();
     }
 
-    /** False if it had to stop early, because the ledger refused a batch or its number. */
-    private boolean sendUnpaid(RunRecord record, Listener listener) throws IOException, InterruptedException {
+    /** A refusal stands, unless the run has moved on since that record: the batch may then have lost to another's. */
+    private void requireRace(Reply setback, RunRecord before) {
+        if (setback.receipt().isCompletedExceptionally()) {
+            if (setback.receipt().exceptionNow() instanceof ActionClosedException) {
+                return;
+            }
+            throw new CompletionException(setback.receipt().exceptionNow());
+        }
+        Receipt refusal = setback.receipt().join();
+        RunRecord now = check();
+        if (now.paidRows() == before.paidRows()) {
+            throw new RunRefusedException(
+                    refusal.outcome().verdict(),
+                    setback.batch() * RunId.BATCH_ROWS,
+                    now,
+                    refusal.block().header());
+        }
+    }
+
+    /** It stops early at the first batch that is not paid, and gives that. */
+    private Optional<Reply> sendUnpaid(RunRecord record, Listener listener) throws IOException, InterruptedException {
         int count = record.unpaid().cardinality();
         // Downward: once the first batch is applied, anything else that signs for the account starts above them all.
         long number = listener.reserveNumbers(client.member(payer, key).join().nextNumber(), count) + count;
@@ -207,19 +228,7 @@ public final class RunPayer {
                 setback = reply;
             }
         }
-        if (setback != null
-                && setback.receipt().isCompletedExceptionally()
-                && !(setback.receipt().exceptionNow() instanceof ActionClosedException)) {
-            throw new CompletionException(setback.receipt().exceptionNow());
-        }
-        if (setback != null && !setback.receipt().isCompletedExceptionally()) {
-            Receipt refusal = setback.receipt().join();
-            if (refusal.outcome().verdict() == Verdict.OVER_BUDGET) {
-                throw new RunRefusedException(
-                        Verdict.OVER_BUDGET, 0, record(), refusal.block().header());
-            }
-        }
-        return setback == null;
+        return Optional.ofNullable(setback);
     }
 
     private void submit(int batch, long number, BlockingQueue<Reply> replies) {

@@ -43,14 +43,7 @@ public final class Version1Forms {
         }
         long fromSecond = Math.clamp(
                 request.madeSecond() - SLACK_SECONDS, 0, present.block().timeMillis() / 1000);
-        return Statement.of(client, payer, new Statement.Period(1000 * fromSecond, Long.MAX_VALUE), present)
-                .unopenedEntries()
-                .map(Statement.Entry::line)
-                .filter(line -> line.flow() == StatementLine.Flow.PAID
-                        && line.counterparty() == request.recipient()
-                        && line.amount() == request.amount()
-                        && new SealedReferences(client, payer).mayBeCalled(line, request.reference()))
-                .findFirst();
+        return new EqualPayments(client, payer, present).newestSince(1000 * fromSecond, request.transfer());
     }
 
     private static boolean isAfterVersion1(Operation.PayRequest request, Lineage known) {

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Seal;
@@ -25,6 +26,7 @@ import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
@@ -70,9 +72,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -160,6 +164,32 @@ class SharedVectorsTest {
             assertThat(action.isSigned(NETWORK)).isTrue();
             return action.id().toString();
         });
+    }
+
+    /** The accounts and the spaces if it is done, and then if it is refused. */
+    @Test
+    void whomAnActionConcerns() {
+        assertThat(VECTORS.get("actions").valueStream().filter(vector -> vector.has("concerns")))
+                .isNotEmpty()
+                .allSatisfy(vector -> {
+                    Action action = Action.of(bytes(vector.get("given")));
+                    Verdict refusal = action.operation() instanceof Operation.Collect
+                            ? Verdict.PAYER_SHORT
+                            : Verdict.INSUFFICIENT_FUNDS;
+                    assertThat(concerned(action, Outcome.creating(11)) + "; " + concerned(action, Outcome.of(refusal)))
+                            .isEqualTo(vector.get("concerns").asString());
+                });
+    }
+
+    private static String concerned(Action action, Outcome outcome) {
+        var entry = new LedgerFeed.Entry(1, 0, new BlockBody.Leaf(action, outcome));
+        return Stream.<Function<Set<Long>, FeedFilter>>of(
+                        one -> new FeedFilter(one, Set.of()), one -> new FeedFilter(Set.of(), one))
+                .map(filter -> LongStream.range(0, 12)
+                        .filter(number -> filter.apply(Set.of(number)).admits(entry))
+                        .mapToObj(String::valueOf)
+                        .collect(Collectors.joining(",")))
+                .collect(Collectors.joining("; "));
     }
 
     @Test

@@ -29,7 +29,8 @@ import java.util.stream.Stream;
 public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings, List<List<String>> cells) {
     private static final Column NAME =
             Column.required("name", "membername", "fullname", "member", "lastname", "surname", "familyname");
-    private static final Column FIRST_NAME = Column.optional(List.of("firstname", "givenname", "forename"), List.of());
+    private static final Column FIRST_NAME = Column.optional(
+            List.of("firstname", "givenname", "forename", "firstnames", "givennames", "forenames"), List.of());
     private static final Column SURNAME = Column.optional(List.of("surname", "lastname", "familyname"), List.of());
     private static final Column BALANCE = Column.optional(
             List.of("balance", "openingbalance", "credits", "amount"),

@@ -87,7 +87,10 @@ public final class SavedStatement {
                     continue;
                 }
                 int number = saved.getLineNumber() + 1;
-                if (!line.toString().equals(saved.readLine())) {
+                String found = saved.readLine();
+                if (found == null
+                        || !(found.contentEquals(line)
+                                || StatementFormat.respelt(found).contentEquals(line))) {
                     throw new UnprovedException(
                             "line " + number + " is not as it was saved. By the proof it is:\n  " + line);
                 }

@@ -5,6 +5,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.protocol.DecimalMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,13 @@ final class SheetBody {
     private long sum;
     private long sumAtLastTotal;
     private int rowsWithAmounts;
-    private OptionalLong lastLineIfASum = OptionalLong.empty();
+    private boolean hasTotal;
+    private Optional<SheetLine> firstWithAmount = Optional.empty();
+    private long firstAmount;
+
+    /** Why the sheet is refused if it ends here. */
+    private Optional<String> doubt = Optional.empty();
+
     private boolean isRagged;
     private boolean hasSoughtMark;
     private Optional<DecimalMark> mark;
@@ -66,9 +73,13 @@ final class SheetBody {
                 require(
                         !(grid instanceof XlsxGrid worksheet
                                         && worksheet.layout().hides(place))
-                                || kind.key()
-                                        .filter(key -> key.column().equals(column))
-                                        .isPresent(),
+                                || (kind.key()
+                                                .filter(key -> key.column().equals(column))
+                                                .isPresent()
+                                        && folded.stream()
+                                                        .filter(column.headings()::contains)
+                                                        .count()
+                                                == 1),
                         where + "the column '" + header.cell(place) + "' is hidden: show it, or rename it");
             }
             for (String heading : found.isEmpty() ? header.cells() : List.<String>of()) {
@@ -81,16 +92,21 @@ final class SheetBody {
     }
 
     /**
-     * Sorting a sheet may move its header down among the rows. Only their order then tells names that stand alone from titles.
+     * Sorting a sheet may move its header down among the rows. Names that stand alone above it are then told from titles only
+     * by their order or their number, and because sorting leaves no empty row.
      *
      * @param top the sheet's first lines, with the titles and the header
      */
     void requireTitles(List<SheetLine> titles, List<SheetLine> top) {
         List<String> names = top.stream()
                 .map(line -> Column.fold(cell(line, kind.required().getFirst())))
-                .map(name -> name.substring(0, Math.min(1, name.length())))
+                .map(name -> Normalizer.normalize(name, Normalizer.Form.NFD).substring(0, Math.min(1, name.length())))
                 .toList();
-        boolean isSorted = names.equals(names.stream().sorted().toList());
+        boolean isOneColumn =
+                header.cells().stream().filter(cell -> !cell.isEmpty()).count() == 1;
+        boolean isSorted = !titles.isEmpty()
+                && titles.getLast().number() + 1 == header.number()
+                && (names.equals(names.stream().sorted().toList()) || (isOneColumn && titles.size() > 1));
         titles.forEach(title -> requireTitle(title, isSorted));
     }
 
@@ -113,7 +129,6 @@ final class SheetBody {
             return Optional.empty();
         }
         var row = new SheetRow(header, line, places, grid, dialect.unit(), this::mark);
-        lastLineIfASum = OptionalLong.empty();
         if (grid instanceof CsvGrid csv) {
             checkCuts(line, csv.separator());
         }
@@ -126,6 +141,8 @@ final class SheetBody {
                             "the total is " + dialect.unit().plain(total) + ", but the rows above it add up to "
                                     + dialect.unit().plain(sum)));
             sumAtLastTotal = sum;
+            hasTotal = true;
+            doubt = Optional.empty();
             return Optional.empty();
         }
         require(!line.isHidden(), "it is hidden, as by a filter: show the row, or delete it");
@@ -146,11 +163,32 @@ final class SheetBody {
                         .allMatch(column -> folded.contains(column.name())
                                 || column.headings().contains(Column.fold(cell(line, column)))),
                 "it names the columns again, but not as line " + header.number() + " does: remove one of the two");
-        if (amount != 0 && (amount == sum || amount == sum - sumAtLastTotal)) {
-            require(line.cells().stream().noneMatch(LIKE_A_TOTAL.asPredicate()), COULD_BE_A_TOTAL);
-            lastLineIfASum =
-                    rowsWithAmounts >= ROWS_OF_A_TELLING_SUM ? OptionalLong.of(line.number()) : OptionalLong.empty();
+        if (amount != 0) {
+            require(
+                    line.cells().stream().noneMatch(SheetBody::saysTotal),
+                    "it is called a total, but has a name too: remove one of the two");
+            boolean isASum = amount == sum || amount == sum - sumAtLastTotal;
+            require(!(isASum && isLikeATotal(line)), COULD_BE_A_TOTAL);
+            doubt = Optional.of("line " + line.number() + ": " + COULD_BE_A_TOTAL)
+                    .filter(_ -> isASum && rowsWithAmounts >= ROWS_OF_A_TELLING_SUM);
+            if (firstWithAmount.isEmpty()) {
+                firstWithAmount = Optional.of(line);
+                firstAmount = amount;
+            }
         }
+        if (hasTotal) {
+            doubt = Optional.of("line " + line.number()
+                    + ": it is below the last total: move it up if it is a member, and otherwise remove it");
+        }
+    }
+
+    /** Sum is a surname too. */
+    private static boolean saysTotal(String cell) {
+        return TOTAL.matcher(cell).matches() && !cell.equalsIgnoreCase("sum");
+    }
+
+    private static boolean isLikeATotal(SheetLine line) {
+        return line.cells().stream().anyMatch(LIKE_A_TOTAL.asPredicate());
     }
 
     /** It takes a second pass over the file, which few need. */
@@ -205,7 +243,7 @@ final class SheetBody {
                 .toList();
         String label = words.size() == 1 ? words.getFirst() : "";
         return amount.isEmpty()
-                ? TOTAL.matcher(label).matches() && !label.equalsIgnoreCase("sum")
+                ? saysTotal(label)
                 : TOTAL.matcher(CURRENCY_AT_THE_END.matcher(label).replaceFirst(""))
                                 .matches()
                         || LONG_TOTAL.matcher(label).matches();
@@ -239,7 +277,14 @@ final class SheetBody {
     }
 
     void requireASoundEnd() {
-        require(lastLineIfASum.isEmpty(), "line " + lastLineIfASum.orElse(0) + ": " + COULD_BE_A_TOTAL);
+        require(doubt.isEmpty(), doubt.orElse(""));
+        firstWithAmount
+                .filter(first -> !hasTotal && (rowsWithAmounts > ROWS_OF_A_TELLING_SUM || isLikeATotal(first)))
+                .ifPresent(
+                        first -> require(
+                                firstAmount != sum - firstAmount,
+                                "line " + first.number()
+                                        + ": its balance is the sum of the rows below: remove it if it is a total, and otherwise move it down"));
         // Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two.
         lineOfSplitNumber.ifPresent(
                 line -> require(

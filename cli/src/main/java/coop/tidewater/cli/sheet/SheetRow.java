@@ -29,8 +29,8 @@ public final class SheetRow {
     public static final Pattern YES_OR_NO = Pattern.compile("(?i)(yes|y|true|1)|no|n|false|0");
 
     private static final Pattern NOTHING = Pattern.compile("([\\p{Sc}\\p{Zs}]{0,9}\\p{Pd}[\\p{Sc}\\p{Zs}]{0,9})?");
-    private static final Pattern ROUNDED_OR_FAILED =
-            Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+|#(N/A|NAME\\?|(REF|VALUE|NUM|NULL|DIV/0)!)");
+    private static final Pattern ROUNDED_OR_FAILED = Pattern.compile(
+            "\\d([.,]\\d+)?[eE]\\+\\d+|#(N/A|NAME\\?|(REF|VALUE|NUM|NULL|SPILL|CALC|ERROR|FIELD|BLOCKED|CONNECT|BUSY|UNKNOWN|DIV/0)!)");
     private static final long MAX_AMOUNT = 999_999_999_999_999_999L;
 
     /** A workbook holds 0.1 + 0.2 as 0.30000000000000004. Beyond so many decimals there is only such noise. */

@@ -3,6 +3,7 @@ package coop.tidewater.cli.sheet;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -22,7 +23,8 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
     static final int MAX_EXACT_DIGITS = 15;
 
     private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
-    private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|\\[(?![hms]+])[^]]*]|[\\\\_*].");
+    private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|\\[(?![hmsHMS]+])[^]]*]|[\\\\_*].");
+    private static final Pattern PADDING = Pattern.compile("[_*].|\\\\? |\" *\"|\\[[^]]*]");
     private static final Pattern DATE = Pattern.compile("(?i)yy|mmm|m.?d|d.?m");
     private static final Pattern TIME_OR_PERCENT = Pattern.compile("(?i)[hs%]|\\[m");
     private static final Pattern AS_IT_IS = Pattern.compile("(?i)general|@");
@@ -48,19 +50,24 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
     }
 
     /** @param givesText whether a formula has a text as its stored value, which may be empty */
-    static XlsxCell of(@Nullable Cell cell, LocalDate dayZero, Predicate<Cell> givesText) {
+    static XlsxCell of(
+            @Nullable Cell cell, Map<Integer, String> formats, LocalDate dayZero, Predicate<Cell> givesText) {
         if (cell == null || cell.getValue() == null) {
             return cell != null && cell.getType() == CellType.FORMULA && !givesText.test(cell)
                     ? new XlsxCell("=", Optional.empty(), Optional.of(Doubt.NO_VALUE))
                     : ofText("");
         }
         if (!(cell.getValue() instanceof BigDecimal stored)) {
-            return ofText(ESCAPE.matcher(cell.getValue().toString())
+            String text = ESCAPE.matcher(cell.getValue().toString())
                     .replaceAll(escape ->
-                            Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16)))));
+                            Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
+            return new XlsxCell(
+                    text,
+                    Optional.empty(),
+                    Optional.of(Doubt.FORMAT).filter(_ -> changesTexts(formatOf(cell, formats))));
         }
         BigDecimal number = BigDecimal.valueOf(stored.doubleValue()).stripTrailingZeros();
-        String format = formatOf(cell);
+        String format = formatOf(cell, formats);
         String codes = LITERALS.matcher(format).replaceAll("");
         if (DATE.matcher(codes).find()) {
             return new XlsxCell(
@@ -88,6 +95,14 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
                 Optional.of(doubt).filter(_ -> !AS_IT_IS.matcher(format).matches()));
     }
 
+    /** A format's last section is for texts, if it is the fourth or has their sign. */
+    private static boolean changesTexts(String format) {
+        String[] sections = PADDING.matcher(format).replaceAll("").split(";", -1);
+        String last = sections[sections.length - 1];
+        return (sections.length == 4 || last.contains("@"))
+                && !AS_IT_IS.matcher(last).matches();
+    }
+
     private static XlsxCell ofText(String text) {
         return new XlsxCell(text, Optional.empty(), Optional.empty());
     }
@@ -97,17 +112,18 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
     }
 
     /** A workbook gives only the number of a built-in format. Each of those gets a code of its kind here. */
-    private static String formatOf(Cell cell) {
-        if (cell.getDataFormatString() != null) {
-            return cell.getDataFormatString();
-        }
-        return switch (cell.getDataFormatId() == null ? 0 : cell.getDataFormatId()) {
-            case 0, 49 -> "General";
-            case 1 -> "0";
-            case 9, 10 -> "0%";
-            case 18, 19, 20, 21, 32, 33, 45, 46, 47 -> "h:mm";
-            case 14, 15, 16, 17, 22, 27, 28, 29, 30, 31, 34, 35, 36, 50, 51, 52, 53, 54, 55, 56, 57, 58 -> "d/m/yy";
-            default -> "0.00";
-        };
+    private static String formatOf(Cell cell, Map<Integer, String> formats) {
+        int id = cell.getDataFormatId() == null ? 0 : cell.getDataFormatId();
+        return formats.getOrDefault(
+                id,
+                switch (id) {
+                    case 0, 49 -> "General";
+                    case 1 -> "0";
+                    case 9, 10 -> "0%";
+                    case 18, 19, 20, 21, 32, 33, 45, 46, 47 -> "h:mm";
+                    case 14, 15, 16, 17, 22, 27, 28, 29, 30, 31, 34, 35, 36, 50, 51, 52, 53, 54, 55, 56, 57, 58 ->
+                        "d/m/yy";
+                    default -> "0.00";
+                });
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -23,9 +24,15 @@ final class XlsxGrid implements Grid {
     private final Path file;
     private final ReadableWorkbook book;
     private final org.dhatim.fastexcel.reader.Sheet worksheet;
+    private final Map<Integer, String> formats;
     private @Nullable XlsxLayout layout;
 
-    private XlsxGrid(Path file, ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet worksheet) {
+    private XlsxGrid(
+            Path file,
+            ReadableWorkbook book,
+            org.dhatim.fastexcel.reader.Sheet worksheet,
+            Map<Integer, String> formats) {
+        this.formats = formats;
         this.file = file;
         this.book = book;
         this.worksheet = worksheet;
@@ -43,9 +50,15 @@ final class XlsxGrid implements Grid {
     }
 
     static List<XlsxGrid> allOf(Path file, ReadableWorkbook book) {
+        Map<Integer, String> formats;
+        try {
+            formats = XlsxLayout.formatsIn(file);
+        } catch (IOException | XMLStreamException | RuntimeException e) {
+            throw damaged(e);
+        }
         return book.getSheets()
                 .filter(worksheet -> worksheet.getVisibility() == SheetVisibility.VISIBLE)
-                .map(worksheet -> new XlsxGrid(file, book, worksheet))
+                .map(worksheet -> new XlsxGrid(file, book, worksheet, formats))
                 .toList();
     }
 
@@ -95,6 +108,7 @@ final class XlsxGrid implements Grid {
         List<XlsxCell> cells = row.stream()
                 .map(cell -> XlsxCell.of(
                         cell,
+                        formats,
                         dayZero,
                         formula -> layout().givesText(formula.getAddress().toString())))
                 .toList();

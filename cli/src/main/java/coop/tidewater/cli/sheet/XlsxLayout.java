@@ -47,6 +47,26 @@ final class XlsxLayout {
         }
     }
 
+    /** A workbook's own number formats, by id. The library lets a table's or a condition's, which come later, replace them. */
+    static Map<Integer, String> formatsIn(Path file) throws IOException, XMLStreamException {
+        var formats = new HashMap<Integer, String>();
+        var begun = new HashSet<String>();
+        try (var zip = new ZipFile(file.toFile())) {
+            for (String styles : zip.stream()
+                    .map(ZipEntry::getName)
+                    .filter(name -> name.matches("(?i)[^/]*/styles\\d*\\.xml"))
+                    .toList()) {
+                forEachElement(zip, styles, element -> {
+                    begun.add(element.getLocalName());
+                    if (element.getLocalName().equals("numFmt") && !begun.contains("dxfs")) {
+                        formats.put(Integer.valueOf(attribute(element, "numFmtId")), attribute(element, "formatCode"));
+                    }
+                });
+            }
+        }
+        return formats;
+    }
+
     boolean hides(int place) {
         return hidden.get(place);
     }

@@ -1,6 +1,7 @@
 package coop.tidewater.client.outbox;
 
 import coop.tidewater.client.Dues;
+import coop.tidewater.client.EqualPayments;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -145,10 +146,10 @@ public final class Outbox {
                 // A receipt is saved with the rosters of its time, which come with a node's answer.
                 return settle(last.get().action(), intent).orElseThrow();
             }
-            requireNewAfter(last, intent);
+            Operation operation = newAfter(last, intent);
             Action action;
             try {
-                action = sign(intent);
+                action = sign(intent, operation);
             } catch (CompletionException e) {
                 boolean isKeyGone =
                         e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
@@ -200,9 +201,9 @@ public final class Outbox {
                 }
                 folder.close(earlier, Sent.successOf(earlier, fate));
             }
-            requireNewAfter(folder.lastDone(intent.account(), intent.operation()), intent);
+            return sign(intent, newAfter(folder.lastDone(intent.account(), intent.operation()), intent));
         }
-        return sign(intent);
+        return sign(intent, intent.operation());
     }
 
     /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
@@ -270,7 +271,7 @@ public final class Outbox {
         }
     }
 
-    private Action sign(Intention intent) throws IOException {
+    private Action sign(Intention intent, Operation operation) throws IOException {
         long number = reserveNumbers(intent.account(), intent.key(), 1);
         Operation asked = intent.operation() instanceof Operation.PayRequest request
                         && ClaimCode.in(request.madeSecond()).isEmpty()
@@ -284,8 +285,11 @@ public final class Outbox {
                 throw doubt;
             });
         }
+        Operation signed = intent.operation() instanceof Operation.Transfer transfer && !intent.isPublic()
+                ? sealedUnlessAName(intent.account(), transfer)
+                : operation;
         return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
-                .sign(Version1Forms.ifNeeded(operationFor(intent), client.verifier()));
+                .sign(Version1Forms.ifNeeded(signed, client.verifier()));
     }
 
     private Operation sealedUnlessAName(long payer, Operation.Transfer transfer) throws IOException {
@@ -342,44 +346,61 @@ public final class Outbox {
                 });
     }
 
-    /** The ledger pays a request once, so one that is meant once more goes as a plain transfer. */
-    private Operation operationFor(Intention intent) throws IOException {
-        if (intent.operation() instanceof Operation.Transfer transfer && !intent.isPublic()) {
-            return sealedUnlessAName(intent.account(), transfer);
-        }
-        if (intent.again().isPresent()
-                && intent.operation() instanceof Operation.PayRequest request
+    /**
+     * What to sign, once it is checked that the intent knows of the newest equal action. A call that has made an action cannot name it,
+     * so no repeat of that call passes here. The ledger pays a request once, so one that is meant once more goes as a plain transfer.
+     */
+    private Operation newAfter(Optional<Sent> last, Intention intent) {
+        Operation operation = intent.operation();
+        Optional<StatementLine> paid = Optional.empty();
+        if (operation instanceof Operation.PayRequest request
                 && ClaimCode.in(request.madeSecond()).isEmpty()) {
-            var entry = new Query.OfEntry<>(Sorts.REQUESTS, intent.account(), PaidRequests.markOf(request));
-            var summary = new Query.OfEntry<>(Sorts.REQUESTS_SUMMARY, intent.account(), true);
-            boolean wouldBeRefused = Version1Forms.isInVersion1(client.verifier())
-                    || client.readNewest(entry).join().value().isPresent()
-                    || client.readNewest(summary)
-                            .join()
-                            .value()
-                            .orElse(PaidRequests.NONE)
-                            .mayHaveForgotten(request);
-            return wouldBeRefused ? request.transfer() : request;
+            boolean isUnguarded =
+                    (last.isPresent() || intent.again().isPresent()) && wouldBeRefused(request, intent.account());
+            if (last.isEmpty()) {
+                paid = Version1Forms.paymentOf(request, intent.account(), client);
+            } else if (isUnguarded) {
+                paid = paidElsewhereAfter(last.get().receipt(), request, intent.account());
+            }
+            operation = isUnguarded ? request.transfer() : request;
         }
-        return intent.operation();
-    }
-
-    /** A call that has made an action cannot name it, so no repeat of that call passes here. */
-    private void requireNewAfter(Optional<Sent> last, Intention intent) {
-        if (last.isPresent() && !intent.knowsOf(last.get())) {
-            throw new OutboxException(new OutboxException.DoneBefore(last.get()));
-        }
-        Optional<StatementLine> paid = last.isEmpty() && intent.operation() instanceof Operation.PayRequest request
-                ? Version1Forms.paymentOf(request, intent.account(), client)
-                : Optional.empty();
-        if (paid.isPresent()
-                && !intent.again().equals(OptionalLong.of(paid.get().position()))) {
-            throw new OutboxException(new OutboxException.PaidBefore(paid.get()));
-        }
-        if (last.isEmpty() && paid.isEmpty() && intent.again().isPresent() && intent.isRemembered()) {
+        if (paid.isPresent()) {
+            if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
+                throw new OutboxException(new OutboxException.PaidBefore(paid.get()));
+            }
+        } else if (last.isPresent()) {
+            if (!intent.knowsOf(last.get())) {
+                throw new OutboxException(new OutboxException.DoneBefore(last.get()));
+            }
+        } else if (intent.again().isPresent() && intent.isRemembered()) {
             throw new OutboxException(
                     new OutboxException.NothingToRepeat(intent.again().getAsLong()));
         }
+        return operation;
+    }
+
+    private boolean wouldBeRefused(Operation.PayRequest request, long payer) {
+        var entry = new Query.OfEntry<>(Sorts.REQUESTS, payer, PaidRequests.markOf(request));
+        var summary = new Query.OfEntry<>(Sorts.REQUESTS_SUMMARY, payer, true);
+        if (client.verifier().lineage().isEmpty()) {
+            client.readNewest(new Query.OfAccount(payer)).join(); // It tells the network's version.
+        }
+        return Version1Forms.isInVersion1(client.verifier())
+                || client.readNewest(entry).join().value().isPresent()
+                || client.readNewest(summary)
+                        .join()
+                        .value()
+                        .orElse(PaidRequests.NONE)
+                        .mayHaveForgotten(request);
+    }
+
+    private Optional<StatementLine> paidElsewhereAfter(Receipt own, Operation.PayRequest request, long payer) {
+        return new EqualPayments(
+                        client,
+                        payer,
+                        client.readNewest(new Query.OfAccount(payer)).join())
+                .newestSince(own.block().header().timeMillis(), request.transfer())
+                .filter(line -> line.position() > own.position());
     }
 
     private Sent sendInPlaceOf(List<Action> spent, Action own, Intention intent) throws IOException {
