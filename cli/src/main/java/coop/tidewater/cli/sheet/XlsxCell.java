@@ -3,9 +3,8 @@ package coop.tidewater.cli.sheet;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dhatim.fastexcel.reader.Cell;
@@ -24,7 +23,6 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
 
     private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
     private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|\\[(?![hmsHMS]+])[^]]*]|[\\\\_*].");
-    private static final Pattern PADDING = Pattern.compile("[_*].|\\\\? |\" *\"|\\[[^]]*]");
     private static final Pattern DATE = Pattern.compile("(?i)yy|mmm|m.?d|d.?m");
     private static final Pattern TIME_OR_PERCENT = Pattern.compile("(?i)[hs%]|\\[m");
     private static final Pattern AS_IT_IS = Pattern.compile("(?i)general|@");
@@ -49,11 +47,12 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
         }
     }
 
-    /** @param givesText whether a formula has a text as its stored value, which may be empty */
-    static XlsxCell of(
-            @Nullable Cell cell, Map<Integer, String> formats, LocalDate dayZero, Predicate<Cell> givesText) {
+    /** @param layout is asked for only when it matters */
+    static XlsxCell of(@Nullable Cell cell, XlsxFormats formats, LocalDate dayZero, Supplier<XlsxLayout> layout) {
         if (cell == null || cell.getValue() == null) {
-            return cell != null && cell.getType() == CellType.FORMULA && !givesText.test(cell)
+            return cell != null
+                            && cell.getType() == CellType.FORMULA
+                            && !layout.get().givesText(cell.getAddress().toString())
                     ? new XlsxCell("=", Optional.empty(), Optional.of(Doubt.NO_VALUE))
                     : ofText("");
         }
@@ -64,10 +63,13 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
             return new XlsxCell(
                     text,
                     Optional.empty(),
-                    Optional.of(Doubt.FORMAT).filter(_ -> changesTexts(formatOf(cell, formats))));
+                    Optional.of(Doubt.FORMAT)
+                            .filter(_ -> !formats.stylesThatChangeTexts().isEmpty()
+                                    && layout.get()
+                                            .changesText(cell.getAddress().toString())));
         }
         BigDecimal number = BigDecimal.valueOf(stored.doubleValue()).stripTrailingZeros();
-        String format = formatOf(cell, formats);
+        String format = formats.of(cell);
         String codes = LITERALS.matcher(format).replaceAll("");
         if (DATE.matcher(codes).find()) {
             return new XlsxCell(
@@ -95,35 +97,11 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
                 Optional.of(doubt).filter(_ -> !AS_IT_IS.matcher(format).matches()));
     }
 
-    /** A format's last section is for texts, if it is the fourth or has their sign. */
-    private static boolean changesTexts(String format) {
-        String[] sections = PADDING.matcher(format).replaceAll("").split(";", -1);
-        String last = sections[sections.length - 1];
-        return (sections.length == 4 || last.contains("@"))
-                && !AS_IT_IS.matcher(last).matches();
-    }
-
     private static XlsxCell ofText(String text) {
         return new XlsxCell(text, Optional.empty(), Optional.empty());
     }
 
     private static String unquoted(String literals) {
         return literals.replaceAll("\"([^\"]*)\"|\\\\(.)", "$1$2");
-    }
-
-    /** A workbook gives only the number of a built-in format. Each of those gets a code of its kind here. */
-    private static String formatOf(Cell cell, Map<Integer, String> formats) {
-        int id = cell.getDataFormatId() == null ? 0 : cell.getDataFormatId();
-        return formats.getOrDefault(
-                id,
-                switch (id) {
-                    case 0, 49 -> "General";
-                    case 1 -> "0";
-                    case 9, 10 -> "0%";
-                    case 18, 19, 20, 21, 32, 33, 45, 46, 47 -> "h:mm";
-                    case 14, 15, 16, 17, 22, 27, 28, 29, 30, 31, 34, 35, 36, 50, 51, 52, 53, 54, 55, 56, 57, 58 ->
-                        "d/m/yy";
-                    default -> "0.00";
-                });
     }
 }

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -24,14 +23,11 @@ final class XlsxGrid implements Grid {
     private final Path file;
     private final ReadableWorkbook book;
     private final org.dhatim.fastexcel.reader.Sheet worksheet;
-    private final Map<Integer, String> formats;
+    private final XlsxFormats formats;
     private @Nullable XlsxLayout layout;
 
     private XlsxGrid(
-            Path file,
-            ReadableWorkbook book,
-            org.dhatim.fastexcel.reader.Sheet worksheet,
-            Map<Integer, String> formats) {
+            Path file, ReadableWorkbook book, org.dhatim.fastexcel.reader.Sheet worksheet, XlsxFormats formats) {
         this.formats = formats;
         this.file = file;
         this.book = book;
@@ -50,9 +46,9 @@ final class XlsxGrid implements Grid {
     }
 
     static List<XlsxGrid> allOf(Path file, ReadableWorkbook book) {
-        Map<Integer, String> formats;
+        XlsxFormats formats;
         try {
-            formats = XlsxLayout.formatsIn(file);
+            formats = new XlsxFormats(file);
         } catch (IOException | XMLStreamException | RuntimeException e) {
             throw damaged(e);
         }
@@ -74,7 +70,7 @@ final class XlsxGrid implements Grid {
     /** It takes another pass over the worksheet, so it is made only when it is needed. */
     XlsxLayout layout() {
         try {
-            layout = layout == null ? new XlsxLayout(file, worksheet.getId()) : layout;
+            layout = layout == null ? new XlsxLayout(file, worksheet.getId(), formats) : layout;
             return layout;
         } catch (IOException | XMLStreamException | RuntimeException e) {
             throw damaged(e);
@@ -106,11 +102,7 @@ final class XlsxGrid implements Grid {
     private SheetLine lineOf(Row row) {
         LocalDate dayZero = book.isDate1904() ? LocalDate.of(1904, 1, 1) : LocalDate.of(1899, 12, 30);
         List<XlsxCell> cells = row.stream()
-                .map(cell -> XlsxCell.of(
-                        cell,
-                        formats,
-                        dayZero,
-                        formula -> layout().givesText(formula.getAddress().toString())))
+                .map(cell -> XlsxCell.of(cell, formats, dayZero, this::layout))
                 .toList();
         return SheetLine.of(row.getRowNum(), cells.stream().map(XlsxCell::text).toList(), cells, row.isHidden());
     }

@@ -19,10 +19,12 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.dhatim.fastexcel.reader.CellRangeAddress;
 
-/** What the library that reads a worksheet's rows leaves out: hidden columns, merged cells, and which formulas give texts. */
+/** What the library that reads a worksheet's rows leaves out: hidden columns, merged cells, texts' formats, and which formulas give texts. */
 final class XlsxLayout {
     private static final int MAX_COLUMNS = 1 << 14;
 
+    private final XlsxFormats formats;
+    private final Set<String> formattedTexts = new HashSet<>();
     private final BitSet hidden = new BitSet();
     private final Set<String> formulasOfText = new HashSet<>();
 
@@ -30,7 +32,8 @@ final class XlsxLayout {
     private final Map<Integer, TreeMap<Long, Long>> merged = new HashMap<>();
 
     /** @param id by which the workbook refers to the worksheet */
-    XlsxLayout(Path file, String id) throws IOException, XMLStreamException {
+    XlsxLayout(Path file, String id, XlsxFormats formats) throws IOException, XMLStreamException {
+        this.formats = formats;
         try (var zip = new ZipFile(file.toFile())) {
             String links = zip.stream()
                     .map(ZipEntry::getName)
@@ -47,28 +50,12 @@ final class XlsxLayout {
         }
     }
 
-    /** A workbook's own number formats, by id. The library lets a table's or a condition's, which come later, replace them. */
-    static Map<Integer, String> formatsIn(Path file) throws IOException, XMLStreamException {
-        var formats = new HashMap<Integer, String>();
-        var begun = new HashSet<String>();
-        try (var zip = new ZipFile(file.toFile())) {
-            for (String styles : zip.stream()
-                    .map(ZipEntry::getName)
-                    .filter(name -> name.matches("(?i)[^/]*/styles\\d*\\.xml"))
-                    .toList()) {
-                forEachElement(zip, styles, element -> {
-                    begun.add(element.getLocalName());
-                    if (element.getLocalName().equals("numFmt") && !begun.contains("dxfs")) {
-                        formats.put(Integer.valueOf(attribute(element, "numFmtId")), attribute(element, "formatCode"));
-                    }
-                });
-            }
-        }
-        return formats;
-    }
-
     boolean hides(int place) {
         return hidden.get(place);
+    }
+
+    boolean changesText(String address) {
+        return formattedTexts.contains(address);
     }
 
     boolean givesText(String address) {
@@ -82,6 +69,10 @@ final class XlsxLayout {
     }
 
     private void note(XMLStreamReader element) {
+        if (element.getLocalName().equals("c")
+                && formats.stylesThatChangeTexts().contains(attribute(element, "s"))) {
+            formattedTexts.add(attribute(element, "r"));
+        }
         if (element.getLocalName().equals("col") && attribute(element, "hidden").matches("1|true")) {
             hidden.set(
                     Integer.parseInt(attribute(element, "min")) - 1,
@@ -95,11 +86,11 @@ final class XlsxLayout {
         }
     }
 
-    private static String attribute(XMLStreamReader element, String name) {
+    static String attribute(XMLStreamReader element, String name) {
         return Objects.requireNonNullElse(element.getAttributeValue(null, name), "");
     }
 
-    private static void forEachElement(ZipFile zip, String name, Consumer<XMLStreamReader> action)
+    static void forEachElement(ZipFile zip, String name, Consumer<XMLStreamReader> action)
             throws IOException, XMLStreamException {
         ZipEntry part = zip.stream()
                 .filter(entry -> entry.getName().equalsIgnoreCase(name))
