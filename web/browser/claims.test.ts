@@ -165,7 +165,6 @@ test("a request that is named like an invoice is paid once from two devices", as
   const [phone, laptop] = [await ann.phone(), await ann.phone()];
   for (const device of [phone, laptop]) {
     await device.paste(link);
-    await device.press("Review");
     await expect(device.dialog).toContainText("Then 70 credits is left");
   }
   await agree(phone);

@@ -7,9 +7,16 @@ test("a refused post keeps its text", async ({ town }) => {
   const space = await ann.does({ kind: "createSpace", name: "Garden", open: true });
   const anns = await ann.phone();
   await anns.visitSpace(Number(space));
-  await town.steward.act({ kind: "setFrozen", account: ann.account, frozen: true });
-  await town.network.settle();
+  let left: Promise<unknown> | undefined;
+  await anns.page.route("**/v1/batch", async (route) => {
+    if (route.request().postDataBuffer()?.includes("The beans")) {
+      left ??= ann.does({ kind: "leave", space });
+      await left;
+    }
+    await route.continue();
+  });
   await anns.submit({ "Write a post": "The beans are up" }, "Post");
-  await expect(anns.log).toContainText(/frozen/);
+  await expect(anns.log).toContainText("Refused");
+  await ann.does({ kind: "join", space });
   await expect(anns.page.getByLabel("Write a post")).toHaveValue("The beans are up");
 });
