@@ -10,4 +10,4 @@ Comparing with the present bylaws would not do, because the board could seat its
 
 **Left.** If the bylaws changed between the two calls, seating the first still voids the second. That happens before the second closes, and the members can call another at once.
 
-**Test.** `MembersVotesTest.norVoidOneBySeatingAnEarlierVictory`, seen to fail.
+**Test.** `MembersVotesTest.norVoidOneBySeatingAnEarlierVictory`, seen to fail. The tester's script and its control pass.

@@ -8,4 +8,4 @@
 
 **Cost.** An action that was signed earlier with a number in that gap can no longer be applied, and must be signed again.
 
-**Test.** `QuotasTest.aMemberWhoseCoopHasNoRoomForAPageOfNumbersGoesOnPaying`, seen to fail. The test that demanded the wait now runs under version 2.
+**Test.** `QuotasTest.aMemberWhoseCoopHasNoRoomForAPageOfNumbersGoesOnPaying`, seen to fail. The test that demanded the wait now runs under version 2. The tester's script and its control pass.
