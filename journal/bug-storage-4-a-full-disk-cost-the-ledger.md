@@ -17,4 +17,4 @@
 
 **Tests.** `FailingDiskTest.afterAFailedWriteRocksDbDoesNotGoOnByItself` and `RecoveryTest.anErrorThatPasses…` were seen to fail without the fix. `FailingDiskTest.noFailedCall…` fails each system call of a store's life in turn. It passes even if RocksDB may resume, so it does not show this bug. The tester's script passes, with and without its trigger.
 
-**Cost.** A sector that stays unreadable is not taken for damage either. Its node tries again for ever, and says why it has halted.
+**What it missed.** A sector that stays unreadable was tried again for ever: [operate3-2](bug-operate3-2-a-bad-sector.md).

@@ -12,7 +12,9 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Signer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Signs and checks with real keys. */
 public final class KeySigner implements Signer {
@@ -23,6 +25,7 @@ public final class KeySigner implements Signer {
     private final long firstOpenEpoch;
     private long epoch;
     private boolean isRetired;
+    private volatile @Nullable Roster entered;
 
     public KeySigner(NodeKeys keys) {
         this(keys, 0, 0);
@@ -38,7 +41,13 @@ public final class KeySigner implements Signer {
         this.firstOpenEpoch = firstOpenEpoch;
     }
 
+    /** Any thread may ask. */
+    Roster roster() {
+        return Objects.requireNonNull(entered);
+    }
+
     void enter(Roster roster) {
+        entered = roster;
         epoch = roster.epoch();
         isRetired = Version.isRetired(roster.version());
     }

@@ -68,6 +68,7 @@ public final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
 
     private @Nullable Opened opened;
+    private @Nullable KeySigner notary;
     private @Nullable Running running;
 
     /** What a node has once it has read its disk. */
@@ -182,7 +183,7 @@ public final class Node implements AutoCloseable {
         platform.favour(applierThread);
         var applier = new Applier(applierThread, ledger, signatures, log, logAhead, loop, connections::certified);
 
-        var notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
+        notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);
         loop.seats().follow(roster);
         var effects = new RealEffects(
@@ -294,6 +295,11 @@ public final class Node implements AutoCloseable {
     /** For one that has stopped, and is to start again once its disk has room and works. */
     void awaitDisk() {
         loop.lifecycle().settle(Lifecycle.State.AWAITING_DISK);
+    }
+
+    /** It reads no disk. */
+    Roster roster() {
+        return Objects.requireNonNull(notary).roster();
     }
 
     Lifecycle.State state() {

@@ -51,6 +51,7 @@ public final class Supervisor implements AutoCloseable {
     private final Platform platform;
     private final LongSupplier freeBytes;
     private final RepairLimit repairs = new RepairLimit();
+    private final KeyChoice keys;
     private final Retries retries = new Retries();
     /** Absent while it starts again, so that two states are never in the heap at once. */
     private volatile @Nullable Node node;
@@ -68,6 +69,7 @@ public final class Supervisor implements AutoCloseable {
         this.tap = tap;
         this.config = config;
         this.freeBytes = freeBytes;
+        this.keys = new KeyChoice(config);
         this.node = start(isRestored, Supervisor::saysNoRoom);
     }
 
@@ -90,6 +92,12 @@ public final class Supervisor implements AutoCloseable {
                     node().halt("the disk of %s is full. Nothing is lost, and the node goes on once %d MB are free"
                             .formatted(config.dataFolder(), 2 * RESERVE_BYTES / 1_000_000));
                     node().awaitDisk();
+                } else if (keys.changes(
+                        node().opened().keys(),
+                        node().roster(),
+                        status().peers(),
+                        platform.clock().nowMillis())) {
+                    restartAfter(_ -> "with the keys in " + keys.config().keyFile());
                 }
             }
             case RESTARTING, FAILED ->
@@ -107,12 +115,27 @@ public final class Supervisor implements AutoCloseable {
     private void judge(Throwable failure, long free) {
         if (saysNoRoom(failure) || (free < RESERVE_BYTES && isOfTheDisk(failure))) {
             node().awaitDisk();
+        } else if (isOfABadSector(failure) && mayRepair()) {
+            restartAfter(
+                    data -> "a file stays unreadable, and the ledger is kept in " + data.setUnreadableLedgerAside());
         } else if (mayPass(failure)) {
             retries.failed(platform.clock().nowMillis());
             node().awaitDisk();
         } else if (free >= RESERVE_BYTES) {
             repair(failure);
         }
+    }
+
+    private boolean isOfABadSector(Throwable failure) {
+        return causesOf(failure).anyMatch(cause -> cause instanceof StoreException store && store.mayPass())
+                && BadSector.isIn(
+                        DataFolder.ledgerIn(config.dataFolder()),
+                        causesOf(failure).toList().toString())
+                && canMakeFiles();
+    }
+
+    private boolean mayRepair() {
+        return repairs.allowsOne(TimeUnit.MILLISECONDS.toNanos(platform.clock().nowMillis()));
     }
 
     /** Such as a lack of inodes or of descriptors, or a volume that is away for a while. */
@@ -166,9 +189,7 @@ public final class Supervisor implements AutoCloseable {
             return;
         }
         boolean isDamage = isDamage(failure);
-        if (!(isDamage || failure instanceof DivergenceException)
-                || !repairs.allowsOne(
-                        TimeUnit.MILLISECONDS.toNanos(platform.clock().nowMillis()))) {
+        if (!(isDamage || failure instanceof DivergenceException) || !mayRepair()) {
             node().stayHalted();
             return;
         }
@@ -184,7 +205,7 @@ public final class Supervisor implements AutoCloseable {
             }
             Path evidence = data.keepEvidence(String.valueOf(failure.getMessage()));
             if (failure instanceof DivergenceException divergence && divergence.isInTheLog()) {
-                Recovery.abandonLog(config, data, divergence.firstOpenEpoch());
+                Recovery.abandonLog(keys.config(), data, divergence.firstOpenEpoch());
             }
             if (isGivenUp) {
                 data.declare(DataFolder.Origin.RESTORED);
@@ -197,7 +218,7 @@ public final class Supervisor implements AutoCloseable {
     private void saveGivenUp(long restartHeight, DataFolder data) throws IOException {
         Genesis genesis = config.readGenesis();
         try (Ledger ledger = Recovery.openLedger(config, genesis, data, platform)) {
-            new LateDisk(ledger, Recovery.loggedEvents(config, data, genesis.hash(), platform))
+            new LateDisk(ledger, Recovery.loggedEvents(keys.config(), data, genesis.hash(), platform))
                     .saveFrom(restartHeight, config.dataFolder())
                     .ifPresent(advice -> LOG.log(WARNING, advice));
         }
@@ -251,13 +272,16 @@ public final class Supervisor implements AutoCloseable {
 
     private Node startOnASoundLedger(boolean isRestored) {
         try {
-            return Node.start(config, isRestored, tap, platform);
+            return Node.start(keys.config(), isRestored, tap, platform);
         } catch (SetupException e) {
-            if (!isDamage(e.getCause())) {
+            if (isDamage(e.getCause())) {
+                apply(data -> e.getMessage() + "; the ledger is kept in " + data.setLedgerAside());
+            } else if (!saysNoRoom(e) && isOfABadSector(e)) {
+                apply(data -> e.getMessage() + "; the ledger is kept in " + data.setUnreadableLedgerAside());
+            } else {
                 throw e;
             }
-            apply(data -> e.getMessage() + "; the ledger is kept in " + data.setLedgerAside());
-            return Node.start(config, isRestored, tap, platform);
+            return Node.start(keys.config(), isRestored, tap, platform);
         }
     }
 

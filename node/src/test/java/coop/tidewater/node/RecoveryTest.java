@@ -16,6 +16,8 @@ import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -559,6 +561,39 @@ class RecoveryTest {
         payThrough(1);
         assertHoldsEverything(2);
         assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
+    }
+
+    /** A folder in a file's place can be opened, and fails every read. */
+    @Test
+    @Tag("long")
+    void aFileThatStaysUnreadableIsMendedAsDamageIs() throws Exception {
+        network.start(0, 1, 2, 3);
+        payFor(2 * SNAPSHOT_BLOCKS);
+        network.kill(1);
+        Path current = network.node(1).data().resolve("ledger/CURRENT");
+        Files.delete(current);
+        Files.createDirectory(current);
+
+        startInProcess(1, Tap.NONE);
+
+        assertHoldsEverything(1);
+        assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
+    }
+
+    @Test
+    @Tag("long")
+    void nodesThatRestartBeforeTheVoteOnTheirNewKeysGoOnWithTheOld() throws Exception {
+        network.start(0, 1, 2);
+        payThrough(1);
+        network.kill(1, 2);
+        for (int id : List.of(1, 2)) {
+            new RetiredKeys(network.node(id).keyFile()).retire();
+            NodeKeys.generate().write(network.node(id).keyFile());
+        }
+
+        network.start(1, 2);
+
+        payThrough(1);
     }
 
     private void damageAnOldPostOf(int id) throws IOException {

@@ -53,6 +53,7 @@ public final class DataFolder implements Closeable {
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
     private static final String DAMAGED_LEDGER = "ledger-damaged";
+    private static final String UNREADABLE = "UNREADABLE";
     private static final String ACCOUNT = "account.txt";
     private static final Pattern SET_ASIDE =
             Pattern.compile(DAMAGED_LEDGER + "|" + VERSION_1_EVENTS + "|(ledger-damaged|events-damaged|evidence)-\\d+");
@@ -267,6 +268,10 @@ public final class DataFolder implements Closeable {
     }
 
     public Path ledger() {
+        return ledgerIn(folder);
+    }
+
+    public static Path ledgerIn(Path folder) {
         return folder.resolve(LEDGER);
     }
 
@@ -330,30 +335,43 @@ public final class DataFolder implements Closeable {
         return aside;
     }
 
+    /** The same for one that may be read again some day. */
+    public Path setUnreadableLedgerAside() throws IOException {
+        Files.write(ledger().resolve(UNREADABLE), new byte[0]);
+        return setLedgerAside();
+    }
+
     /** To be called before the ledger is read, so that no torn write passes for damage. */
     public void mendTornLedger() throws IOException {
         TornManifest.mend(ledger());
         takeBackSoundLedger();
     }
 
-    /** Earlier releases took a {@link TornLog} for damage. Such a ledger is the node's again, unless it has got another state since. */
+    /**
+     * A file may become readable again, and earlier releases took a {@link TornLog} for damage. Such a ledger is the node's again, unless it
+     * has got another state since.
+     */
     void takeBackSoundLedger() throws IOException {
         for (Path aside : filesIn(folder)) {
-            if (String.valueOf(aside.getFileName()).startsWith(DAMAGED_LEDGER)
-                    && isOnlyTorn(aside)
-                    && !RocksStore.hasCheckpoint(ledger())) {
+            if (String.valueOf(aside.getFileName()).startsWith(DAMAGED_LEDGER) && isToBeTakenBack(aside)) {
                 renameDurably(aside, folder.resolve(NEXT_LEDGER));
                 takeNextLedger();
                 TornLog.mend(ledger());
-                return;
+                break;
             }
         }
+        Files.deleteIfExists(ledger().resolve(UNREADABLE));
     }
 
     /** What was set aside may lie on bad sectors, and must not keep the node from starting. */
-    private static boolean isOnlyTorn(Path aside) {
+    private boolean isToBeTakenBack(Path aside) {
         try {
-            return TornLog.isOnlyFaultIn(aside);
+            if (!(Files.exists(aside.resolve(UNREADABLE)) || TornLog.isOnlyFaultIn(aside))
+                    || RocksStore.hasCheckpoint(ledger())) {
+                return false;
+            }
+            RocksStore.requireSound(aside);
+            return true;
         } catch (StoreException unreadable) {
             return false;
         }

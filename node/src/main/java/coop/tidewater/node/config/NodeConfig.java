@@ -212,4 +212,26 @@ public record NodeConfig(
         }
         return checking.equals("shared");
     }
+
+    public NodeConfig withKeyFile(Path other) {
+        return new NodeConfig(
+                id,
+                genesisFile,
+                foundingState,
+                other,
+                dataFolder,
+                api,
+                tls,
+                privacy,
+                listen,
+                otherNodes,
+                dialFrom,
+                detours,
+                uplinkMegabits,
+                sharesChecking,
+                eventMillis,
+                clockOffsetMillis,
+                historyBytes,
+                snapshotBlocks);
+    }
 }

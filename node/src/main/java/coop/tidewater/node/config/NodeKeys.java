@@ -4,6 +4,7 @@ import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
@@ -23,6 +24,10 @@ public record NodeKeys(SigningKey nodeKey, BlsSecretKey blockKey) {
     public static NodeKeys fromPhrase(String phrase) {
         return new NodeKeys(
                 SigningKey.fromSeed(seedOf("node", phrase)), BlsSecretKey.fromSeed(seedOf("block", phrase)));
+    }
+
+    public boolean haveASeatIn(Roster roster) {
+        return roster.seats().stream().anyMatch(this::holds);
     }
 
     public static NodeKeys read(Path file) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -26,17 +27,38 @@ public record RetiredKeys(Path keyFile) {
         return waiting;
     }
 
-    /** Overwrites and deletes those that wait, if the present keys have a seat in that roster, and gives their files. */
-    public List<Path> destroyIfReplacedIn(Roster roster) throws IOException {
-        List<Path> waiting;
+    /**
+     * The file of the keys that have a seat in that roster. Former keys count only if they have signed in this folder, since they may be
+     * running on another machine.
+     */
+    public Optional<Path> seatedIn(Roster roster) throws IOException {
+        if (NodeKeys.read(keyFile).haveASeatIn(roster)) {
+            return Optional.of(keyFile);
+        }
+        for (Path file : waiting()) {
+            NodeKeys keys = NodeKeys.read(file);
+            LastSigned signed = LastSigned.read(file, keys.nodeKey().publicKey());
+            if (keys.haveASeatIn(roster) && signed.hasRunIn(0) && !signed.isNew()) {
+                return Optional.of(file);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private List<Path> waiting() throws IOException {
         try (Stream<Path> files =
                 Files.list(keyFile.toAbsolutePath().resolveSibling(".").normalize())) {
-            waiting = files.filter(file -> isRetired(String.valueOf(file.getFileName())))
+            return files.filter(file -> isRetired(String.valueOf(file.getFileName())))
                     .toList();
         }
+    }
+
+    /** Overwrites and deletes those that wait, if the present keys have a seat in that roster, and gives their files. */
+    public List<Path> destroyIfReplacedIn(Roster roster) throws IOException {
+        List<Path> waiting = waiting();
         if (waiting.isEmpty()
                 || !Files.exists(keyFile)
-                || roster.seats().stream().noneMatch(NodeKeys.read(keyFile)::holds)) {
+                || !NodeKeys.read(keyFile).haveASeatIn(roster)) {
             return List.of();
         }
         for (Path file : waiting) {

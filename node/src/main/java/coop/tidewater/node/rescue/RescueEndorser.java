@@ -24,7 +24,7 @@ record RescueEndorser(StoppedNode node, RescueFolder folder, InstantSource clock
         check(
                 roster.creatorOf(node.id()) < 0 || node.keys().holds(roster.seat(roster.creatorOf(node.id()))),
                 "these are not the keys of seat " + node.id() + " in epoch " + roster.epoch()
-                        + ". Is the backup from before a 'roster replace'?");
+                        + ". Is the backup from before a 'roster replace'? If new keys await their vote, name the *.retired file as 'keys' in node.conf until then");
         check(
                 plan.offers().containsKey(node.id()),
                 "the plan goes without this node. To take part, offer, and have it planned again");

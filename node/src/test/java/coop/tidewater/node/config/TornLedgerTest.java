@@ -131,6 +131,16 @@ class TornLedgerTest {
         assertThat(data.hasDamagedLedger()).isTrue();
     }
 
+    @Test
+    void oneThatWasUnreadableIsTakenBackOnceItCanBeRead() throws IOException {
+        RocksStore.open(data.ledger()).close();
+        data.setUnreadableLedgerAside();
+
+        data.mendTornLedger();
+
+        assertHolds(data.ledger(), BLOCKS);
+    }
+
     private static void assertHolds(Path ledger, int blocks) {
         try (RocksStore store = RocksStore.open(ledger)) {
             for (int block = 0; block <= blocks; block++) {

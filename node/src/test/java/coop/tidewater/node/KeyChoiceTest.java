@@ -1,0 +1,98 @@
+package coop.tidewater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.node.config.Address;
+import coop.tidewater.node.config.LastSigned;
+import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.config.RetiredKeys;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.Roster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyChoiceTest {
+    private final Path present;
+    private final Path retired;
+    private final Roster beforeTheVote;
+    private final Roster afterIt;
+    private final KeyChoice choice;
+    private long nowMillis;
+
+    KeyChoiceTest(@TempDir Path folder) throws IOException {
+        try (var network = new TestNetwork(folder, 4, Map.of())) {
+            NodeConfig config = NodeConfig.read(network.node(0).configFile());
+            choice = new KeyChoice(config);
+            beforeTheVote = config.readGenesis().roster();
+            present = config.keyFile();
+        }
+        retired = new RetiredKeys(present).retire();
+        NodeKeys next = NodeKeys.generate();
+        next.write(present);
+        var seats = new ArrayList<>(beforeTheVote.seats());
+        seats.set(
+                0,
+                next.seat(
+                        0,
+                        seats.getFirst().operatorKey(),
+                        Address.parse(seats.getFirst().address())));
+        afterIt = new Roster(1, seats);
+    }
+
+    @Test
+    void itRunsOnTheOldKeysUntilTheVote() throws IOException {
+        signWithTheOldKeys();
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
+        assertThat(nextKeys(beforeTheVote, 3)).isEqualTo(retired);
+        assertThat(nextKeys(afterIt, 0)).isEqualTo(present);
+        assertThat(nextKeys(afterIt, 0)).isEqualTo(present);
+    }
+
+    @Test
+    void oneThatHasMissedTheVoteComesBackToTheNew() throws IOException {
+        signWithTheOldKeys();
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
+        assertThat(nextKeys(beforeTheVote, 1)).isEqualTo(present);
+        assertThat(nextKeys(beforeTheVote, 3)).isEqualTo(present);
+    }
+
+    @Test
+    void itNeverTakesKeysThatMayBeRunningElsewhere() {
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
+    }
+
+    private void signWithTheOldKeys() throws IOException {
+        NodeKeys old = NodeKeys.read(retired);
+        LastSigned.read(retired, old.nodeKey().publicKey())
+                .catchUpWith(Event.create(
+                        Hash.ZERO,
+                        Committee.first(Hash.ZERO, beforeTheVote).id(),
+                        new Slot(0, 0, 0),
+                        List.of(),
+                        0,
+                        Payload.EMPTY,
+                        hash -> old.nodeKey().sign(hash.bytes())));
+    }
+
+    /** At the next change, or after ten minutes. */
+    private Path nextKeys(Roster roster, int peers) {
+        NodeKeys running = NodeKeys.read(choice.config().keyFile());
+        long endMillis = nowMillis + 600_000;
+        while (nowMillis < endMillis && !choice.changes(running, roster, peers, nowMillis)) {
+            nowMillis += 1000;
+        }
+        return choice.config().keyFile();
+    }
+}
