@@ -77,11 +77,6 @@ public final class LedgerView implements SealingView {
     }
 
     @Override
-    public int pagesLacking() {
-        return state().posts().missing().countFrom(released().pages());
-    }
-
-    @Override
     public boolean keepWhole(BitSet periods, Reach released) {
         Reach allowed = periods.isEmpty() ? released : released.min(kept().before(periods));
         ledger.vault().pruner().allow(allowed);

@@ -178,7 +178,7 @@ class SealedHistoryTest {
     }
 
     @Test
-    void aTextThatNoSeatHasCountsAsErasedButOnlyAfterAnHourWhileASeatIsAway() {
+    void aTextThatNoSeatHasCountsAsErasedButNeverWhileASeatIsAway() {
         var network = new ShardedNetwork(4, 1);
         network.order(List.of(Action.of(network.sign(0, Operation.Publish.of(0, ShardedNetwork.textOf(0)))
                 .bareBytes())));
@@ -187,7 +187,13 @@ class SealedHistoryTest {
         network.run(60_000);
         assertThatThrownBy(() -> network.read(new Query.OfPage(0))).isInstanceOf(NotHeldException.class);
 
-        network.nowMillis += 3_600_000;
+        for (int hours = 0; hours < 3; hours++) {
+            network.nowMillis += 3_600_000;
+            network.run(60_000);
+            assertThatThrownBy(() -> network.read(new Query.OfPage(0))).isInstanceOf(NotHeldException.class);
+        }
+
+        network.peers.get(3).isSilent = false;
         network.settle();
         assertThat(network.read(new Query.OfPage(0)).posts().stream()
                         .filter(WholePost::isErased)

@@ -19,8 +19,8 @@ public final class LostTextsException extends RuntimeException {
         this.source = source;
     }
 
-    /** What was taken out of an edition was erased, in blocks that a rescue gave up. No wait would bring that back. */
-    public Hold.Claim claim(boolean hasWaited) {
-        return Hold.Claim.ofLost(posts, source, hasWaited || !source.equals(Hash.ZERO));
+    /** What was taken out of an edition was erased, in blocks that a rescue gave up. Any other text may be with a seat that is away. */
+    public Hold.Claim claim() {
+        return Hold.Claim.ofLost(posts, source, !source.equals(Hash.ZERO));
     }
 }

@@ -27,9 +27,6 @@ public interface SealingView {
     /** The erased posts on those pages. */
     LongStream erasedIn(Period.Span span);
 
-    /** How many pages it is still fetching from its peers. */
-    int pagesLacking();
-
     /**
      * The ledger is to drop none of its whole copy of those periods, whatever its limit, and nothing beyond that reach.
      *

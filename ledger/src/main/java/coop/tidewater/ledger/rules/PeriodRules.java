@@ -214,7 +214,7 @@ final class PeriodRules {
         return sealed;
     }
 
-    /** One seat that has a text is enough to spread it. So it is lost only if all say so, or a supermajority after a long wait. */
+    /** One seat that has a text is enough to spread it. So it is lost only if all say so, or a supermajority that it was erased once. */
     private Optional<Ranges> lostIn(Period.Edition edition) {
         return edition.tallies().stream()
                 .map(Period.Tally::claim)

@@ -29,7 +29,7 @@ public record Hold(int seat, long period, long edition, Claim claim) {
      *
      * @param position that the period's blocks reach, if it has any
      * @param lostTexts the first posts that are not erased, and whose texts it cannot get
-     * @param isFinal it has waited for those long enough to go without the word of every seat
+     * @param isFinal their erasure was certified once, so it does not need the word of every seat
      */
     public record Claim(Hash digest, int shards, long position, Ranges lostTexts, boolean isFinal) {
         public static final int MAX_LOST_TEXTS = 64;

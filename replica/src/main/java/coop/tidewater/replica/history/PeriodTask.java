@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** This seat's work on one edition or seal of a period: where it takes its shards from, when it tries again, and what it says. */
 final class PeriodTask {
@@ -27,15 +26,13 @@ final class PeriodTask {
     /** Readers that are a moment behind still find the edition before. */
     private static final int GRACE_MILLIS = 2_000;
 
-    /** @param hasWaitedForTexts long enough to count those that it lacks as lost */
     record Tools(
             Stripes stripes,
             Mender mender,
             EditionMaker maker,
             ShelfSurvey survey,
             HistoryEffects effects,
-            Clock clock,
-            BooleanSupplier hasWaitedForTexts) {}
+            Clock clock) {}
 
     private final long number;
 
@@ -235,7 +232,7 @@ final class PeriodTask {
     private void failed(Period period, Throwable cause, Runnable giveUp) {
         HistoryEffects effects = tools.effects;
         if (cause instanceof LostTextsException lost && failures >= FAILURES_UNTIL_TOLD / 2) {
-            claim = Optional.of(lost.claim(tools.hasWaitedForTexts.getAsBoolean()));
+            claim = Optional.of(lost.claim());
         } else if (period.open().isEmpty()) {
             tools.survey.lacks(number);
             claim = forgottenEdition(period);

@@ -45,9 +45,6 @@ public final class Reconciler {
     /** A period is read back so often: at the target's size, all of a year's within two weeks. */
     private static final int SCRUB_MILLIS = 2_000;
 
-    /** With no text coming in for so long, it stops waiting for the seats that are away. */
-    private static final long LOST_TEXT_PATIENCE_MILLIS = 3_600_000;
-
     private static final long HELD_BACK_UNTIL_TOLD_MILLIS = 3_600_000;
 
     private final SealingView state;
@@ -66,8 +63,6 @@ public final class Reconciler {
 
     private long scrubbed;
     private long scrubMillis;
-    private int lastPagesLacking;
-    private long textsMovedMillis;
     private boolean putsOffCoding;
     private long unhinderedMillis;
 
@@ -94,13 +89,7 @@ public final class Reconciler {
         this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
         var mender = new Mender(stripes, effects, remains, survey, random);
         this.tools = new PeriodTask.Tools(
-                stripes,
-                mender,
-                new EditionMaker(stripes, mender, effects),
-                survey,
-                effects,
-                clock,
-                () -> clock.nowMillis() - textsMovedMillis > LOST_TEXT_PATIENCE_MILLIS);
+                stripes, mender, new EditionMaker(stripes, mender, effects), survey, effects, clock);
         this.audit = new PeerAudit(stripes, clock, random);
 
         // Or a node that is often restarted would read the same periods every time.
@@ -130,7 +119,6 @@ public final class Reconciler {
             // A snapshot is replacing the state, or the store cannot even be listed.
         }
         survey.beginAgain();
-        textsMovedMillis = clock.nowMillis();
         keepAllWhole();
         return HistoryHealth.UNKNOWN;
     }
@@ -149,11 +137,6 @@ public final class Reconciler {
         // In this order, so that all which is released lies in those periods.
         Reach released = state.released();
         Periods periods = state.periods();
-        int pagesLacking = state.pagesLacking();
-        if (pagesLacking != lastPagesLacking || textsMovedMillis == 0) {
-            textsMovedMillis = clock.nowMillis();
-            lastPagesLacking = pagesLacking;
-        }
         Set<Integer> failing = audit.failingSeats();
         survey.goOn(periods, state.certified(), state.lineage().newest().roster(), failing);
         periods.sealing().open().forEach(this::taskFor);
