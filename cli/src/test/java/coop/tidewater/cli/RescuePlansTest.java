@@ -65,6 +65,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What liars and accidents can do to a rescue. Of four nodes, one went down before a post got its receipt, one has lost everything, and
@@ -200,6 +201,24 @@ class RescuePlansTest {
     /** The others know nothing of epoch 1. The liar hides the best disk's offer, and plays that seat with its key of epoch 0. */
     @Test
     void norIfOnlyAnOperatorsWordTellsOfTheChange() throws IOException {
+        epoch = hideAChangeOfRoster();
+        for (int id : List.of(STALE, EMPTIED)) {
+            assertThat(fails("endorse", id)).contains("but epoch 1 has begun");
+            assertThat(fails("lock", id)).contains("nothing was locked");
+            assertThat(fails("sign", id)).contains("nothing was signed");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-1: nothing else tells of the later epoch", withExceptions = AssertionError.class)
+    void norIfEveryOperatorPassesThatWordOver() throws IOException {
+        hideAChangeOfRoster();
+
+        assertThat(fails("endorse", STALE)).contains("but epoch 1 has begun");
+    }
+
+    /** Gives the epoch that is hidden. */
+    private String hideAChangeOfRoster() throws IOException {
         copy(folder.resolve("net"), folder.resolve("before"));
         each("offer", ALL);
         plan(BEST);
@@ -214,13 +233,7 @@ class RescuePlansTest {
         each("offer", ALL);
         plan(LIAR);
         each("endorse", BEST, LIAR);
-
-        epoch = told;
-        for (int id : List.of(STALE, EMPTIED)) {
-            assertThat(fails("endorse", id)).contains("but epoch 1 has begun");
-            assertThat(fails("lock", id)).contains("nothing was locked");
-            assertThat(fails("sign", id)).contains("nothing was signed");
-        }
+        return told;
     }
 
     /** Its operator has told of epoch 0, which is as far as its ledger goes. */
@@ -469,6 +482,14 @@ class RescuePlansTest {
         assertThat(rescueBy(BEST, STALE, LIAR)).as("without it").contains("Start the node.");
         without = "";
         assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).as("the next epoch's").contains("Start the node.");
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-58: plans are ranked by their dates", withExceptions = AssertionError.class)
+    void butItCanTakePartOnceItsClockIsRight() throws IOException {
+        endorseTomorrowsPlanWithoutTheStaleNode();
+
+        assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).contains("Start the node.");
     }
 
     private void endorseTomorrowsPlanWithoutTheStaleNode() throws IOException {

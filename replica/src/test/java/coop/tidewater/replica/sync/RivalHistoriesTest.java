@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of seven, of which two may lie, starts among peers whose history is not its own. */
 class RivalHistoriesTest {
@@ -76,6 +77,18 @@ class RivalHistoriesTest {
         startOn(handedOver(common, 1));
         node.peers.connected(3, SigningKey.generate().publicKey());
 
+        hear(rescued, 1, 2, 3);
+
+        assertThat(chain.missedEnd()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-3: a late disk would see the same", withExceptions = AssertionError.class)
+    void norForARestartThatWasDroppedAndToWhichLiarsHaveLuredOneNode() {
+        Lineage own = handedOver(common, 1);
+        startOn(own);
+
+        hear(own, 4, 5, 6);
         hear(rescued, 1, 2, 3);
 
         assertThat(chain.missedEnd()).isEmpty();

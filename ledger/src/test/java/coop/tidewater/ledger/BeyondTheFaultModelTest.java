@@ -1,0 +1,52 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.crypto.Hash;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class BeyondTheFaultModelTest {
+    private final Town town = new Town();
+    private final Ledger ledger = open(town.founded.copy());
+
+    @Test
+    @ExpectedToFail(value = "bug-k-9: the ledger is synced only now and then", withExceptions = AssertionError.class)
+    void aFetchedBlockThatGaveAReceiptOutlastsALossOfPower() {
+        Hash payment = pay().actionId(0);
+        MemoryStore disk = town.founded.copy();
+        Ledger follower = open(disk);
+        for (Block block : ledger.blocks(1, Long.MAX_VALUE)) {
+            follower.replay(block);
+            follower.certify(block.certified());
+        }
+        var _ = follower.receipt(payment).orElseThrow();
+
+        disk.losePower();
+
+        assertThat(open(disk).receipt(payment)).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-26: block time never falls", withExceptions = AssertionError.class)
+    void paymentsAreDatedRightOnceTheClocksAre() {
+        long aheadMillis = Duration.ofDays(400).toMillis();
+        town.pass(aheadMillis);
+        pay();
+        town.pass(1000 - aheadMillis);
+
+        assertThat(pay().block().header().timeMillis()).isEqualTo(town.nowMillis());
+    }
+
+    private Ledger open(MemoryStore disk) {
+        return Ledger.open(town.genesis, disk, Runnable::run, Cadence.STANDARD);
+    }
+
+    private Receipts pay() {
+        return town.order(ledger, town.action(1, new Operation.Transfer(1, 1)));
+    }
+}
