@@ -51,7 +51,7 @@ export const checks = {
   },
 
   *'P2 outcomes follow the rules'(history) {
-    for (const { placed, wrongOutcome } of replay(history, new Model())) if (wrongOutcome) yield { position: placed.position, wrongOutcome };
+    for (const { placed, wrongOutcome } of replay(history, new Model())) if (wrongOutcome && !placed.block.isOfOlderRules) yield { position: placed.position, wrongOutcome };
   },
 
   *'P2 the roster changes only by the order'(history) {
@@ -135,6 +135,8 @@ export const checks = {
       while (reads.at(-1)?.position < (history.order[index]?.position ?? history.position + 1)) {
         const read = reads.pop();
         const expected = model.expected(read.array, read.number, read.value?.asOf);
+        // Version 2's marks of collected rents have another form.
+        if (history.chain[0].isOfOlderRules && read.value?.collected?.marks.some((mark) => mark < 2 ** 26)) delete expected.collected;
         if (!shows(read.value, expected)) yield { read, expected };
       }
     }

@@ -14,6 +14,8 @@ export class History {
     this.headers = new Map(this.all('header').map((header) => [header.hash, header]));
     this.sent = new Map(this.all('action').toReversed().map((action) => [action.id, action]));
     this.chain = this.#chain();
+    // The model has only the newest version's rules. It follows older blocks without judging them.
+    for (const block of this.chain) block.isOfOlderRules = block.epoch === 0 && this.all('older release').length > 0;
     this.order = this.chain.flatMap(placedIn);
     this.placeOf = new Map(this.order.flatMap((each) => [each, ...each.payments]).map((each) => [each.id, each]));
     // A ruling takes a block's last position.

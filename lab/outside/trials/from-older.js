@@ -13,4 +13,7 @@ async function installThis(federation) {
   return Number((await federation.commons('--version')).match(/(\d+)\s*$/)[1]);
 }
 
-export const trouble = (scene) => upgrade(scene, installThis);
+export function trouble(scene) {
+  scene.recorder.log.announce('older release', {});
+  return upgrade(scene, installThis);
+}
