@@ -174,7 +174,7 @@ export class ClosedSpace {
         secrecy,
         secrecy: { keyEpoch },
       } = space;
-      const renewal = new Renewal(this.#view, this.#log, this.#envelopes, this.member);
+      const renewal = new Renewal(this.#view, this.#log.withoutTheUnavailable(), this.#envelopes, this.member);
       if (keyEpoch !== undefined && (await renewal.isSound(space, keyEpoch))) return { ...secrecy, keyEpoch };
       if (!(await this.#view.hasOwn(this.#own)))
         throw new Error(`this key is not that of a member of space ${this.#view.number}`);
@@ -191,7 +191,7 @@ export class ClosedSpace {
   /** What each device has lately asked for, and not been granted since. */
   async #openAsks(secrecy: Secrecy): Promise<Ask[]> {
     const open = new Map<string, Ask>();
-    for (const { post, note } of (await this.#log.back(secrecy)).toReversed()) {
+    for (const { post, note } of (await this.#log.withoutTheUnavailable().back(secrecy)).toReversed()) {
       if (note?.kind === "ask") {
         const name = `${note.asker.account} ${toHex(note.asker.key)}`;
         const epochs = new Set([...(open.get(name)?.epochs ?? []), ...note.epochs.filter((epoch) => epoch < post)]);

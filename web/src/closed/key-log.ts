@@ -1,4 +1,5 @@
 import type { Member } from "../member.ts";
+import { NoAnswer } from "../setback.ts";
 import type { Secrecy } from "../state.ts";
 import { equal } from "../wire.ts";
 import { type Envelopes, parse, type Secrets } from "./envelopes.ts";
@@ -21,8 +22,10 @@ export const epochsAmong = (notes: readonly Entry[]) =>
 
 /** A space's key notes, and the secrets that one device can draw from them. It keeps nothing that the ledger and the key would not give again. */
 export class KeyLog {
-  readonly #entries = new Map<bigint, Entry>();
-  readonly #secrets = new Map<bigint, Uint8Array>();
+  #entries = new Map<bigint, Entry>();
+  #secrets = new Map<bigint, Uint8Array>();
+  /** Only in a log that does without them. */
+  #unavailable: Set<bigint> | undefined;
   /** What notes say is a key epoch's secret. It is checked when it is needed. */
   readonly #offered = new Map<bigint, Uint8Array[]>();
   readonly #unwrapped = new Set<bigint>();
@@ -33,6 +36,18 @@ export class KeyLog {
     private readonly envelopes: Envelopes,
     private readonly own: Member,
   ) {}
+
+  /**
+   * The same log, in which a note that no node gives any more counts as absent. That is safe for beginning a key epoch. But the note may
+   * come back, so no post is to be called garbled by it, and no hand-over complete.
+   */
+  withoutTheUnavailable(): KeyLog {
+    const log = new KeyLog(this.view, this.envelopes, this.own);
+    log.#entries = this.#entries;
+    log.#secrets = this.#secrets;
+    log.#unavailable = new Set();
+    return log;
+  }
 
   /** The newest first, as far as the first that `isEnough`. */
   async back({ newestNote }: Secrecy, most = RECENT_NOTES, isEnough = (_: Entry) => false): Promise<Entry[]> {
@@ -124,9 +139,13 @@ export class KeyLog {
 
   /** Fetches them side by side. */
   async fetch(posts: readonly bigint[]): Promise<void> {
-    for (const { number, previous, text } of await this.view.keyNotes(
-      posts.filter((post) => !this.#entries.has(post)),
-    )) {
+    const lacking = posts.filter((post) => !this.#entries.has(post) && !this.#unavailable?.has(post));
+    const notes = await this.view.keyNotes(lacking).catch((error) => {
+      if (!this.#unavailable || !(error instanceof NoAnswer && error.last?.reason === "archived")) throw error;
+      for (const post of lacking) this.#unavailable.add(post);
+      return [];
+    });
+    for (const { number, previous, text } of notes) {
       this.#entries.set(number, { post: number, previous, note: parse(KeyNote, text) });
     }
   }

@@ -1,5 +1,11 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.client.Endpoint;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -274,6 +280,30 @@ class ClosedSpacesTest {
 
             assertThat(admin.posts("second")).as("a group and an epoch").hasSize(2);
         }
+    }
+
+    @Test
+    void aSpaceWhoseKeyNotesNoNodeGivesAnyMoreTakesPostsAgain() {
+        network.succeeds("space create Board --closed --show-past --as alice");
+        admit("bob");
+        network.succeeds("space post 1 first --as alice");
+        long lost = newestPost();
+        Wallet.Key bob = network.wallet().key("bob");
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Read(Query.OfPost query, _) && query.post() < lost) {
+                        var refusal = new Encoder();
+                        new Frame.Reply(asked.tag(), new Problem(Problem.Code.ARCHIVED, "let go")).encode(refusal);
+                        return refusal.toBytes();
+                    }
+                    return network.ask(asked);
+                });
+                var client = LedgerClient.of(network.wallet().network().id(), List.of(Endpoint.parse(node.listen())), Patience.BULK.givingUpAfter(Duration.ofSeconds(20)))) {
+            var member = new Member(client.verifier().network(), bob.account().orElseThrow(), bob.secret(), 1_000);
+            var space = new ClosedSpace(client, 1, member.account(), bob.secret(), member::sign);
+
+            assertThat(space.post("second".getBytes(UTF_8)).outcome().succeeded()).isTrue();
+        }
+        assertThat(read("alice")).contains("first", "second");
     }
 
     private LedgerClient connect() {

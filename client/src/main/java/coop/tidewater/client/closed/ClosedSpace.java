@@ -216,7 +216,7 @@ public final class ClosedSpace {
         for (int tries = 0; ; tries++) {
             Space space = space();
             Secrecy secrecy = space.secrecy().orElseThrow();
-            var renewal = new Renewal(view, log, envelopes, own.account(), key);
+            var renewal = new Renewal(view, log.withoutTheUnavailable(), envelopes, own.account(), key);
             if (renewal.isSound(space, secrecy.keyEpoch())) {
                 return secrecy;
             }
@@ -239,8 +239,11 @@ public final class ClosedSpace {
     /** What each device has lately asked for, and not been granted since. */
     private Map<Holder, Set<Long>> openAsks(Secrecy secrecy) {
         var open = new LinkedHashMap<Holder, Set<Long>>();
-        for (KeyLog.Entry entry :
-                log.back(secrecy).limit(KeyLog.RECENT_NOTES).toList().reversed()) {
+        for (KeyLog.Entry entry : log.withoutTheUnavailable()
+                .back(secrecy)
+                .limit(KeyLog.RECENT_NOTES)
+                .toList()
+                .reversed()) {
             entry.as(Ask.class)
                     .ifPresent(ask -> open.computeIfAbsent(ask.asker(), _ -> new TreeSet<>())
                             .addAll(ask.epochs().stream()

@@ -1,11 +1,14 @@
 package coop.tidewater.client.closed;
 
 import coop.tidewater.client.Hpke;
+import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.closed.KeyNote.Grant;
 import coop.tidewater.client.closed.KeyNote.Group;
 import coop.tidewater.client.closed.KeyNote.Holder;
 import coop.tidewater.client.closed.KeyNote.KeyEpoch;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Secrecy;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /** A space's key notes, and the secrets that one device can draw from them. It keeps nothing that the ledger and the key would not give again. */
@@ -28,8 +32,12 @@ final class KeyLog {
     private final Envelopes envelopes;
     private final Holder own;
     private final Hpke.KeyPair ownKeys;
-    private final Map<Long, Entry> entries = new HashMap<>();
-    private final Map<Long, byte[]> secrets = new HashMap<>();
+    private final Map<Long, Entry> entries;
+    private final Map<Long, byte[]> secrets;
+
+    /** Present in a log that does without them. */
+    private final Optional<Set<Long>> unavailable;
+
     /** What notes say is a key epoch's secret. It is checked when it is needed. */
     private final Map<Long, List<byte[]>> offered = new HashMap<>();
 
@@ -48,6 +56,27 @@ final class KeyLog {
         this.envelopes = envelopes;
         this.own = new Holder(account, key.publicKey());
         this.ownKeys = Hpke.KeyPair.of(key);
+        this.entries = new HashMap<>();
+        this.secrets = new HashMap<>();
+        this.unavailable = Optional.empty();
+    }
+
+    private KeyLog(KeyLog whole) {
+        this.view = whole.view;
+        this.envelopes = whole.envelopes;
+        this.own = whole.own;
+        this.ownKeys = whole.ownKeys;
+        this.entries = whole.entries;
+        this.secrets = whole.secrets;
+        this.unavailable = Optional.of(new HashSet<>());
+    }
+
+    /**
+     * The same log, in which a note that no node gives any more counts as absent. That is safe for beginning a key epoch. But the note may
+     * come back, so no post is to be called garbled by it, and no hand-over complete.
+     */
+    KeyLog withoutTheUnavailable() {
+        return new KeyLog(this);
     }
 
     /** The newest first. Each is fetched as the stream reaches it. */
@@ -156,15 +185,24 @@ final class KeyLog {
 
     /** Fetches them side by side. */
     void fetch(List<Long> posts) {
-        List<Long> lacking =
-                posts.stream().filter(post -> !entries.containsKey(post)).toList();
-        view.keyNotes(lacking)
-                .forEach(found -> entries.put(
-                        found.number(),
-                        new Entry(
-                                found.number(),
-                                found.post().previous(),
-                                Envelopes.parse(found.text(), KeyNote::decode))));
+        List<Long> lacking = posts.stream()
+                .filter(post -> !entries.containsKey(post)
+                        && !unavailable.orElse(Set.of()).contains(post))
+                .toList();
+        try {
+            keep(view.keyNotes(lacking));
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof LedgerException refusal && refusal.code() == Problem.Code.ARCHIVED)) {
+                throw failure;
+            }
+            unavailable.orElseThrow(() -> failure).addAll(lacking);
+        }
+    }
+
+    private void keep(List<WholePost> notes) {
+        notes.forEach(found -> entries.put(
+                found.number(),
+                new Entry(found.number(), found.post().previous(), Envelopes.parse(found.text(), KeyNote::decode))));
     }
 
     private Entry entry(long post) {
