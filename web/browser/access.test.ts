@@ -1,6 +1,8 @@
 /** What a member sets up outlives a change of phones, and the page says truly what a vote does, and when. */
 import { expect } from "@playwright/test";
-import { PaymentRun, provePossession, SigningKey } from "../src/index.ts";
+import { TaggedRequest } from "../src/frames.ts";
+import { acceptInvitation, accountName, inviteMember, PaymentRun, provePossession, SigningKey } from "../src/index.ts";
+import { Reader } from "../src/wire.ts";
 import { Person, PHONE } from "./person.ts";
 import { Resident, type Town, test } from "./town.ts";
 
@@ -73,6 +75,36 @@ test("an officer's second phone has no vote, and the one that replaces the first
   await lock(next);
   await next.confirm();
   await expect.poll(async () => (await treasury.state())?.votes.length).toBe(1);
+});
+
+test("a new member reads what was sealed for her invitation, and no failed hand-over replaces her phone unasked", async ({
+  town,
+}) => {
+  const { steward, network } = town;
+  const link = await inviteMember(steward, "Erin", network.urls);
+  await network.settle();
+  await network.commons("pay", accountName(link.account), "5", "--reference", "Welcome", "--as", "alice");
+  await network.settle();
+  const key = SigningKey.generate();
+  await acceptInvitation(steward.client, link, key);
+  const erin = new Resident(town, link.account, key);
+  const [old, next] = [await erin.phone(), await newPhoneFor(town, erin)];
+  await expect(old.statement.last()).toContainText("Welcome");
+
+  await old.paste(await next.link("This device's link"));
+  await old.press("It replaces this device");
+  await expect(old.dialog).toContainText("takes this one's place");
+  await old.page.route(/v1\/batch/, (route) => {
+    const body = route.request().postDataBuffer();
+    return body && TaggedRequest.read(new Reader(Uint8Array.from(body))).request.kind === "lines"
+      ? route.abort()
+      : route.continue();
+  });
+  await old.press("Replace this device");
+  await expect(old.dialog).toContainText("nothing was replaced");
+  await old.page.getByLabel("Replace the key all the same").check();
+  await old.press("Replace this device");
+  await expect.poll(async () => (await erin.state())?.keys).not.toContainEqual(key.publicKey);
 });
 
 test("whoever dismisses one of two guardians is told that both go, and when", async ({ town }) => {

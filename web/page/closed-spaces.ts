@@ -9,11 +9,13 @@ export const canOpenSpaces = async ({ key }: Session) => isSecureContext && (awa
 const spacesOf = async (session: Session) =>
   (await canOpenSpaces(session)) ? ClosedSpace.allOf(session.member, session.connection.once) : [];
 
+/** It hands over all that it can, and throws if that is not all. */
 export async function handOver(session: Session, key: Uint8Array): Promise<void> {
-  // Its failure must not keep a member from changing keys. The other parties can share those references again.
-  if (await canOpenSpaces(session))
-    await handOverReferences(session.member, key, session.connection.once).catch(() => {});
-  for (const space of await spacesOf(session)) await space.handOver(key);
+  const failures: unknown[] = [];
+  const note = (error: unknown) => failures.push(error);
+  if (await canOpenSpaces(session)) await handOverReferences(session.member, key, session.connection.once).catch(note);
+  for (const space of await spacesOf(session)) await space.handOver(key).catch(note);
+  if (failures.length > 0) throw failures[0];
 }
 
 /** In a large space nobody else looks whether this account has lost a key. */

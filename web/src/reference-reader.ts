@@ -8,6 +8,8 @@ import { queries } from "./queries.ts";
 import { contentsOf, contextOf, type OpeningDevice, Secret, secretOf } from "./reference-envelope.ts";
 import { isDenial } from "./setback.ts";
 import { SHARED_REFERENCES } from "./sorts.ts";
+import type { WholePost } from "./state.ts";
+import { entryAt } from "./statement.ts";
 import { list, record, varint } from "./wire.ts";
 
 export const SECRETS_PER_SHARE = 600;
@@ -51,11 +53,12 @@ export class ReferenceReader {
     for (let first = 0; first < all.length; first += READS_AT_ONCE) {
       const part = all.slice(first, first + READS_AT_ONCE);
       const hasKeys = (await this.#ownDevices()).length > 0;
-      const posts = hasKeys ? await this.#read(part.map(({ post }) => post)).catch(() => undefined) : [];
+      const posts = hasKeys ? await this.#envelopesOf(part) : [];
       await Promise.all(
         part.map(async (sealed, at) => {
-          const text = posts?.[at]?.text;
-          const state = !posts ? "unavailable" : posts[at] ? "erased" : "locked";
+          const post = posts[at];
+          const text = post === "unavailable" ? undefined : post?.text;
+          const state = post === "unavailable" ? post : post ? "erased" : "locked";
           const unsealed = text && (await this.#unseal(sealed, text).catch(() => ({ state: "unavailable" }) as const));
           found.set(sealed.line.position, unsealed ?? { state });
         }),
@@ -96,14 +99,23 @@ export class ReferenceReader {
     return this.#devices;
   }
 
-  /** A plain reference may name a stranger's post, which must not hide the others. */
-  async #read(posts: readonly bigint[]): Promise<({ text?: Uint8Array; previous?: bigint } | undefined)[]> {
+  /** A plain reference may name a stranger's post, which must not hide the others. Only its action proves that, and no node's refusal does. */
+  async #envelopesOf(all: readonly { line: Line; post: bigint }[]): Promise<(WholePost | "unavailable" | undefined)[]> {
     try {
-      return (await this.client.readNewest(posts.map(queries.post), this.trying)).map(({ value }) => value);
+      return await this.#read(all.map(({ post }) => post));
     } catch (error) {
-      if (!isDenial(error)) throw error;
-      return posts.length === 1 ? [undefined] : (await Promise.all(posts.map((post) => this.#read([post])))).flat();
+      const [first, second] = all;
+      if (!first || !isDenial(error)) return all.map(() => "unavailable");
+      if (second) return (await Promise.all(all.map((each) => this.#envelopesOf([each])))).flat();
+      const entry = await entryAt(this.client, first.line.position, this.trying).catch(() => undefined);
+      return [
+        !entry || ("action" in entry && entry.action.operation.kind === "sealedTransfer") ? "unavailable" : undefined,
+      ];
     }
+  }
+
+  async #read(posts: readonly bigint[]): Promise<(WholePost | undefined)[]> {
+    return (await this.client.readNewest(posts.map(queries.post), this.trying)).map(({ value }) => value);
   }
 
   #sharedBy(sender: bigint): Promise<Map<bigint, Uint8Array>> {

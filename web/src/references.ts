@@ -103,6 +103,7 @@ async function share(member: Member, party: bigint, devices: Uint8Array[], tryin
   const found: Unsealed[] = [];
   try {
     const own = (await newest(client, queries.account(account), trying)).value as Account;
+    if (client.verifier.roster(client.verifier.epochId.number).version === 1n) return 0;
     for await (const rows of rowsBefore(client, account, own, trying)) {
       const lines = rows.map(({ line }) => line).filter((line) => party === account || party === line.counterparty);
       for (const each of (await reader.open(lines)).values()) found.push(each);
@@ -113,10 +114,12 @@ async function share(member: Member, party: bigint, devices: Uint8Array[], tryin
   const gathered = found.filter((each) => each.state === "open");
   for (let first = 0; first < gathered.length; first += SECRETS_PER_SHARE) {
     const plain = SharedSecrets.encode(gathered.slice(first, first + SECRETS_PER_SHARE));
-    await member.act(
+    const { receipt } = await member.act(
       { kind: "shareReferences", account: party, body: await envelopeFor(member, party, devices, plain) },
       trying,
     );
+    const { verdict } = receipt.inclusion.outcome;
+    if (verdict !== "done") throw new Error(`the ledger refused to pass the references on: ${verdict}`);
   }
   if (found.some(({ state }) => state === "unavailable")) throw new Error("some references were given by no node");
   return gathered.length;

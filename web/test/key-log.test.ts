@@ -1,13 +1,15 @@
-/** A closed space whose key notes no node gives any more. */
+/** A closed space's keys, with a stand-in for the nodes. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Envelopes } from "../src/closed/envelopes.ts";
 import { KeyLog } from "../src/closed/key-log.ts";
+import { KeyNote } from "../src/closed/key-note.ts";
 import { Renewal } from "../src/closed/renewal.ts";
 import type { Closed, SpaceView } from "../src/closed/space-view.ts";
 import { SigningKey } from "../src/crypto.ts";
 import type { Member } from "../src/member.ts";
 import { NoAnswer, type Reason, Setback } from "../src/setback.ts";
+import type { WholePost } from "../src/state.ts";
 
 const own = { account: 7n, key: SigningKey.generate() } as unknown as Member;
 const envelopes = new Envelopes(new Uint8Array(32), 1n);
@@ -39,4 +41,33 @@ test("a new key epoch is begun without them, and readers do not take them for ab
 
 test("nodes that are only out of reach begin no key epoch", async () => {
   await assert.rejects(whereNodesSay("unreachable").renewal.isSound(space, 5n), NoAnswer);
+});
+
+test("a node's refusal does not end the chain of notes, or complete a hand-over", async () => {
+  const { log } = whereNodesSay("forbidden");
+  await assert.rejects(log.back(space.secrecy), NoAnswer);
+
+  const given = log.withoutTheUnavailable();
+  assert.equal(await given.group(4n), undefined);
+  assert.throws(() => given.requireAllGiven(), NoAnswer);
+});
+
+test("a key epoch is sound though a member is being recovered, and that member is entitled to it", async () => {
+  const notes: WholePost[] = [];
+  const post = async (note: KeyNote) =>
+    BigInt(notes.push({ number: BigInt(notes.length), text: KeyNote.encode(note) } as WholePost) - 1);
+  const view = {
+    keyNotes: async (posts) => notes.filter(({ number }) => posts.includes(number)),
+    members: async () => [6n, own.account],
+    membersAmong: async (_) => [],
+    holdersOf: async (_) => [{ account: own.account, key: own.key.publicKey }],
+  } satisfies Partial<SpaceView> as unknown as SpaceView;
+  const log = new KeyLog(view, envelopes, own);
+  const renewal = new Renewal(view, log, envelopes, own);
+  const inTurn = (turn: bigint) => ({ members: 2n, secrecy: { showsPast: false, turn } }) as Closed;
+
+  const epoch = await post(await renewal.next(inTurn(0n), [], post));
+
+  assert.ok(await renewal.isSound(inTurn(1n), epoch));
+  assert.ok(await log.entitles(inTurn(1n).secrecy, epoch, 6n));
 });

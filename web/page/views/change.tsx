@@ -1,4 +1,5 @@
 /** The confirmation of a change of keys, trustees or mandates. It counts the votes as the ledger will. */
+import { type Signal, signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { type AccessChange, accountName, forecast, type Motion } from "../../src/index.ts";
 import { motionOf, surprisesOf, timingOf, whyRefused } from "../access-words.ts";
@@ -6,6 +7,21 @@ import { handOver } from "../closed-spaces.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import type { Session } from "../session.ts";
 import { BROWSERS_FORGET, motionWords, operationWords, sentence } from "../words.ts";
+
+type Remainder = "none" | "kept" | "left behind";
+
+/** A key that may be stolen cannot wait for the nodes. */
+function LeaveBehind({ remainder }: { remainder: Signal<Remainder> }) {
+  return remainder.value === "none" ? null : (
+    <label>
+      <input
+        type="checkbox"
+        onChange={({ currentTarget }) => (remainder.value = currentTarget.checked ? "left behind" : "kept")}
+      />
+      Replace the key all the same
+    </label>
+  );
+}
 
 /** It throws if the ledger would refuse the change. */
 export async function reviewChange(
@@ -36,16 +52,26 @@ export async function reviewChange(
     );
   }
   const what = motion ? motionWords(motion, access) : operationWords(change);
+  const remainder = signal<Remainder>("none");
+  const refuseToLose = (cause: unknown) => {
+    if (remainder.value === "left behind") return;
+    remainder.value = "kept";
+    throw new Error(
+      "The new key could not be given all your closed spaces and sealed references, so nothing was replaced. Try again later.",
+      { cause },
+    );
+  };
   return {
     title: sentence(account === session.account ? what : `for ${accountName(account)}: ${what}`).replace(/\.$/, "?"),
     says: [
       ...introduction,
       ...surprisesOf(expected, motion, access).map((words) => <Warning key={words}>{words}</Warning>),
       ...timingOf(expected, access),
+      <LeaveBehind key="remainder" remainder={remainder} />,
     ],
     button,
     async act() {
-      if (change.kind === "rotateKey") await handOver(session, change.newKey.key);
+      if (change.kind === "rotateKey") await handOver(session, change.newKey.key).catch(refuseToLose);
       await session.outbox.send(change);
       // If this fails, the new device can still ask this one.
       if (change.kind === "addKey") handOver(session, change.newKey.key).catch(() => {});

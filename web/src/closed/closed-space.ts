@@ -115,7 +115,7 @@ export class ClosedSpace {
   async #open(bytes: Uint8Array, epochsBelow: bigint, context: Uint8Array): Promise<Opened> {
     const log = this.#log;
     const sealed = parse(SealedText, bytes);
-    if (!sealed || sealed.epoch >= epochsBelow || !(await log.epoch(sealed.epoch))) {
+    if (!sealed || sealed.epoch >= epochsBelow || !(await this.#isKeyEpoch(sealed.epoch))) {
       return { legibility: "garbled", text: undefined };
     }
     let secret = await log.known(sealed.epoch);
@@ -132,6 +132,12 @@ export class ClosedSpace {
     return { legibility: text ? "readable" : "garbled", text };
   }
 
+  async #isKeyEpoch(post: bigint): Promise<boolean> {
+    if (await this.#log.epoch(post)) return true;
+    await this.#log.requireGivenIfLinked((await this.#view.space()).secrecy, post);
+    return (await this.#log.epoch(post)) !== undefined;
+  }
+
   /**
    * For each visit, after reading. It replaces a key epoch that is open to a key which has left, asks for the secrets that `open`
    * lacked, and gives other members' devices those that they have asked for. It does nothing for one who is not a member.
@@ -144,15 +150,21 @@ export class ClosedSpace {
     const own = open.find(({ asker }) => isHolder(this.#own)(asker));
     await this.#ask(secrecy, own?.epochs ?? new Set());
     for (const ask of open) {
-      if (ask !== own) await this.#grant(secrecy, ask.asker, [...ask.epochs], () => this.#isMember(ask.asker));
+      if (ask !== own)
+        await this.#grant(this.#log, secrecy, ask.asker, [...ask.epochs], () => this.#isMember(ask.asker));
     }
   }
 
-  /** Gives another key of this account all that this one can read. Do it before a rotation: there may be no other member to ask. */
+  /**
+   * Gives another key of this account all that this one can read. Do it before a rotation: there may be no other member to ask. If no node
+   * gives some note, it hands over the rest, and then throws.
+   */
   async handOver(key: Uint8Array): Promise<void> {
     const { secrecy } = await this.#view.space();
-    const epochs = epochsAmong(await this.#log.back(secrecy, Infinity));
-    await this.#grant(secrecy, { account: this.member.account, key }, epochs, async () => true);
+    const given = this.#log.withoutTheUnavailable();
+    const epochs = epochsAmong(await given.back(secrecy, Infinity));
+    await this.#grant(given, secrecy, { account: this.member.account, key }, epochs, async () => true);
+    given.requireAllGiven();
   }
 
   /** After a rescue, other notes may have the same numbers. */
@@ -219,29 +231,21 @@ export class ClosedSpace {
   }
 
   async #lacking(secrecy: Secrecy, epochs: bigint[]): Promise<bigint[]> {
-    const owed = await this.#owedTo(this.member.account, secrecy, epochs);
+    const owed = await this.#log.owedTo(this.member.account, secrecy, epochs);
     const known = await this.#log.secretsOf(secrecy, owed);
     return owed.filter((epoch) => !known.has(epoch));
   }
 
-  async #owedTo(account: bigint, secrecy: Secrecy, epochs: bigint[]): Promise<bigint[]> {
-    const owed = [];
-    for (const epoch of epochs) {
-      if (!(await this.#log.epoch(epoch))) break;
-      if (await this.#log.entitles(secrecy, epoch, account)) owed.push(epoch);
-    }
-    return owed;
-  }
-
   /** The recipient is checked last. Reads never go back, so no node can then hide a removal that came before any of these key epochs. */
   async #grant(
+    log: KeyLog,
     secrecy: Secrecy,
     { account, key }: Holder,
     epochs: bigint[],
     mayHave: () => Promise<boolean>,
   ): Promise<void> {
-    for (const some of inParts(await this.#owedTo(account, secrecy, epochs), MAX_EXCHANGED_EPOCHS)) {
-      const secrets = await this.#log.secretsOf(secrecy, some);
+    for (const some of inParts(await log.owedTo(account, secrecy, epochs), MAX_EXCHANGED_EPOCHS)) {
+      const secrets = await log.secretsOf(secrecy, some);
       if (secrets.size > 0 && (await mayHave())) await this.#sendGrant(secrecy, key, secrets);
     }
   }

@@ -24,8 +24,9 @@ export const epochsAmong = (notes: readonly Entry[]) =>
 export class KeyLog {
   #entries = new Map<bigint, Entry>();
   #secrets = new Map<bigint, Uint8Array>();
-  /** Only in a log that does without them. */
-  #unavailable: Set<bigint> | undefined;
+  #doesWithout = false;
+  /** Why the nodes did not give those posts, when they were last asked. That proves nothing. */
+  readonly #refusals = new Map<bigint, NoAnswer>();
   /** What notes say is a key epoch's secret. It is checked when it is needed. */
   readonly #offered = new Map<bigint, Uint8Array[]>();
   readonly #unwrapped = new Set<bigint>();
@@ -45,15 +46,27 @@ export class KeyLog {
     const log = new KeyLog(this.view, this.envelopes, this.own);
     log.#entries = this.#entries;
     log.#secrets = this.#secrets;
-    log.#unavailable = new Set();
+    log.#doesWithout = true;
     return log;
+  }
+
+  /** Throws if it has had to do without a note. */
+  requireAllGiven(): void {
+    const [refusal] = this.#refusals.values();
+    if (refusal) throw refusal;
+  }
+
+  /** Throws if that post was refused, though it is in the chain of notes. */
+  async requireGivenIfLinked({ newestNote }: Secrecy, post: bigint): Promise<void> {
+    for (let next = newestNote; next !== undefined && next >= post && this.#refusals.has(post); )
+      next = (await this.#link(next)).previous;
   }
 
   /** The newest first, as far as the first that `isEnough`. */
   async back({ newestNote }: Secrecy, most = RECENT_NOTES, isEnough = (_: Entry) => false): Promise<Entry[]> {
     const found = [];
     for (let post = newestNote; post !== undefined && found.length < most; ) {
-      const entry = await this.#entry(post);
+      const entry = await this.#link(post);
       found.push(entry);
       post = isEnough(entry) ? undefined : entry.previous;
     }
@@ -83,6 +96,16 @@ export class KeyLog {
     return showsPast || (await this.groupOf(epoch, account)) !== undefined;
   }
 
+  /** Those that the account is entitled to, up to the first that is no key epoch. */
+  async owedTo(account: bigint, secrecy: Secrecy, epochs: bigint[]): Promise<bigint[]> {
+    const owed = [];
+    for (const epoch of epochs) {
+      if (!(await this.epoch(epoch))) break;
+      if (await this.entitles(secrecy, epoch, account)) owed.push(epoch);
+    }
+    return owed;
+  }
+
   async secretOfGroup(group: Group): Promise<Uint8Array | undefined> {
     const { account, key } = this.own;
     return this.envelopes.unwrap(
@@ -107,7 +130,7 @@ export class KeyLog {
   async secretOf(secrecy: Secrecy, epoch: bigint): Promise<Uint8Array | undefined> {
     if (!(await this.epoch(epoch)) || !(await this.entitles(secrecy, epoch, this.own.account))) return undefined;
     for (let post = secrecy.newestNote; post !== undefined && post > epoch && !(await this.known(epoch)); ) {
-      const entry = await this.#entry(post);
+      const entry = await this.#link(post);
       if (!this.#drawnOn.has(post)) await this.#drawOn(entry);
       post = entry.previous;
     }
@@ -129,7 +152,7 @@ export class KeyLog {
     if (!note || this.#secrets.has(epoch)) return this.#secrets.get(epoch);
     const direct = this.#unwrapped.has(epoch) ? undefined : await this.unwrap(epoch);
     if (direct) this.#secrets.set(epoch, direct);
-    this.#unwrapped.add(epoch);
+    if (this.#refusals.size === 0) this.#unwrapped.add(epoch);
     for (const secret of this.#offered.get(epoch) ?? []) {
       if (!this.#secrets.has(epoch) && (await this.envelopes.isSecretOf(note, secret)))
         this.#secrets.set(epoch, secret);
@@ -139,14 +162,18 @@ export class KeyLog {
 
   /** Fetches them side by side. */
   async fetch(posts: readonly bigint[]): Promise<void> {
-    const lacking = posts.filter((post) => !this.#entries.has(post) && !this.#unavailable?.has(post));
-    const notes = await this.view.keyNotes(lacking).catch((error) => {
-      if (!this.#unavailable || !(error instanceof NoAnswer && error.last?.reason === "archived")) throw error;
-      for (const post of lacking) this.#unavailable.add(post);
-      return [];
-    });
-    for (const { number, previous, text } of notes) {
-      this.#entries.set(number, { post: number, previous, note: parse(KeyNote, text) });
+    const lacking = posts.filter(
+      (post) => !this.#entries.has(post) && !(this.#doesWithout && this.#refusals.has(post)),
+    );
+    try {
+      for (const { number, previous, text } of await this.view.keyNotes(lacking))
+        this.#entries.set(number, { post: number, previous, note: parse(KeyNote, text) });
+      for (const post of lacking) this.#refusals.delete(post);
+    } catch (error) {
+      // A hostile member can name another closed space's post as a note, and that must stop nobody from reading or posting.
+      const passedOver = this.#doesWithout ? ["forbidden", "archived"] : ["forbidden"];
+      if (!(error instanceof NoAnswer && passedOver.includes(error.last?.reason))) throw error;
+      for (const post of lacking) this.#refusals.set(post, error);
     }
   }
 
@@ -163,6 +190,13 @@ export class KeyLog {
     if (!found) return;
     this.#drawnOn.add(post);
     for (const [epoch, secret] of found) this.#offered.set(epoch, [...(this.#offered.get(epoch) ?? []), secret]);
+  }
+
+  /** For a post that the ledger names as a note of this space, so that no member may be refused it. */
+  async #link(post: bigint): Promise<Entry> {
+    const entry = await this.#entry(post);
+    if (!this.#doesWithout && this.#refusals.has(post)) throw this.#refusals.get(post);
+    return entry;
   }
 
   async #entry(post: bigint): Promise<Entry> {

@@ -120,7 +120,11 @@ export class Renewal {
     const covered = new Set(kept.flatMap(accountsIn));
     const bounds = kept.flatMap(({ devices }) => devices[0]?.account ?? []);
     const stretches = [...bounds, 0n].map((): Holder[] => []);
-    for (const holder of await this.view.holdersOf(members.filter((member) => !covered.has(member)))) {
+    const lacking = members.filter((member) => !covered.has(member));
+    const holders = await this.view.holdersOf(lacking);
+    const withKeys = new Set(holders.map(({ account }) => account));
+    for (const account of lacking) if (!withKeys.has(account)) holders.push({ account, key: this.own.key.publicKey });
+    for (const holder of holders.sort((one, other) => Number(one.account - other.account))) {
       stretches[bounds.filter((bound) => bound < holder.account).length]?.push(holder);
     }
     return stretches.flatMap(evenly);
@@ -142,7 +146,11 @@ function evenly(holders: Holder[]): Holder[][] {
   return groups;
 }
 
-function agrees({ devices }: Group, member: bigint, proved: readonly Device[]): boolean {
+/** An account keeps no key while it is being recovered. It is listed with the maker's, so that it can ask for the secret afterwards. */
+function agrees({ devices, maker }: Group, member: bigint, kept: readonly Device[]): boolean {
+  const proved = kept.some(({ account }) => account === member)
+    ? kept
+    : [deviceOf({ account: member, key: maker.key })];
   const areAmong = (some: readonly Device[], all: readonly Device[]) =>
     some.every((device) => device.account !== member || all.some(isDevice(device)));
   return areAmong(devices, proved) && areAmong(proved, devices);

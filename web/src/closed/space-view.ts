@@ -3,7 +3,6 @@ import type { Client } from "../client.ts";
 import type { Trying } from "../failover.ts";
 import { entriesOf } from "../lists.ts";
 import { type Query, queries, type Reading } from "../queries.ts";
-import { NoAnswer } from "../setback.ts";
 import { sorts } from "../sorts.ts";
 import { NOBODY, type Secrecy, type Space, type WholePost } from "../state.ts";
 import type { Holder } from "./key-note.ts";
@@ -34,11 +33,7 @@ export class SpaceView {
   keyNotes(posts: readonly bigint[]): Promise<WholePost[]> {
     return this.#inBulk(posts, queries.post, ({ value }) =>
       value?.space === this.number && value.author === NOBODY ? [value] : [],
-    ).catch((error) => {
-      // A hostile member can name another closed space's post as a note, and that must stop nobody.
-      if (error instanceof NoAnswer && error.last?.reason === "forbidden") return [];
-      throw error;
-    });
+    );
   }
 
   /** By the device's own account, which it may read even if it is not in the space. */

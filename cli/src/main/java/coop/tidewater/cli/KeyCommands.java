@@ -9,7 +9,6 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,29 +77,31 @@ final class KeyCommands {
             description = "Let another device act for your account. 'commons access revoke' removes one.")
     void add(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
             throws IOException {
-        admit(acting, key, Operation.AddKey::new);
+        long account = acting.signersAccount();
+        NewKey added = acting.wallet().keyFor(account, key);
+        acting.perform(
+                session -> {
+                    if (acting.sends()) {
+                        session.handOver(acting.key(), added.key());
+                    }
+                    return new Operation.AddKey(added);
+                },
+                _ -> acting.linkIfHere(key, account));
     }
 
     @Command(
             name = "rotate",
             description =
                     "Replace your key by a new one. The old one stops working. Other keys and monthly payments stay, even a thief's: against a thief, use 'commons access recover'.")
-    void rotate(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
+    void rotate(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key,
+            @Option(
+                            names = "--leave-behind",
+                            description =
+                                    "Replace it even if the new key cannot be given all your closed spaces and sealed references.")
+                    boolean leavesBehind)
             throws IOException {
-        admit(acting, key, Operation.RotateKey::new);
-    }
-
-    private static void admit(Acting acting, String key, Function<NewKey, Operation> operation) throws IOException {
-        long account = acting.signersAccount();
-        NewKey newKey = acting.wallet().keyFor(account, key);
-        acting.perform(
-                session -> {
-                    if (acting.sends()) {
-                        session.keepKeys(acting.key(), space -> space.handOver(newKey.key()));
-                        session.handOverReferences(acting.key(), newKey.key());
-                    }
-                    return operation.apply(newKey);
-                },
-                _ -> acting.linkIfHere(key, account));
+        new Rotation(acting, key, acting.wallet().keyFor(acting.signersAccount(), key), leavesBehind).perform();
     }
 }

@@ -1,16 +1,11 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.api.Frame;
-import coop.tidewater.protocol.api.Request;
-import coop.tidewater.protocol.api.Problem;
-import coop.tidewater.client.Endpoint;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
@@ -21,12 +16,16 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Secrecy;
 import coop.tidewater.protocol.state.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -289,21 +288,61 @@ class ClosedSpacesTest {
         network.succeeds("space post 1 first --as alice");
         long lost = newestPost();
         Wallet.Key bob = network.wallet().key("bob");
-        try (var node = new FalseNode(asked -> {
-                    if (asked.request() instanceof Request.Read(Query.OfPost query, _) && query.post() < lost) {
-                        var refusal = new Encoder();
-                        new Frame.Reply(asked.tag(), new Problem(Problem.Code.ARCHIVED, "let go")).encode(refusal);
-                        return refusal.toBytes();
-                    }
-                    return network.ask(asked);
-                });
-                var client = LedgerClient.of(network.wallet().network().id(), List.of(Endpoint.parse(node.listen())), Patience.BULK.givingUpAfter(Duration.ofSeconds(20)))) {
+        try (var node = FalseNode.refusingPosts(network, post -> post < lost, Problem.Code.ARCHIVED);
+                var client = LedgerClient.of(
+                        network.wallet().network().id(),
+                        List.of(Endpoint.parse(node.listen())),
+                        Patience.BULK.givingUpAfter(Duration.ofSeconds(20)))) {
             var member = new Member(client.verifier().network(), bob.account().orElseThrow(), bob.secret(), 1_000);
             var space = new ClosedSpace(client, 1, member.account(), bob.secret(), member::sign);
 
-            assertThat(space.post("second".getBytes(UTF_8)).outcome().succeeded()).isTrue();
+            assertThat(space.post("second".getBytes(UTF_8)).outcome().succeeded())
+                    .isTrue();
         }
         assertThat(read("alice")).contains("first", "second");
+    }
+
+    @Test
+    void postsGoOnDuringAMembersRecoveryAndTheMemberGetsThemAfterwards() throws IOException {
+        network.succeeds("space create Board --closed --as alice");
+        admit("bob");
+        network.succeeds("access guardians bob carol --delay 86400 --as alice");
+        network.succeeds("key new found");
+        network.succeeds("access recover found --for alice --as bob");
+        network.succeeds("access recover found --for alice --as carol");
+
+        network.succeeds("space post 1 meanwhile --as bob");
+
+        assertThat(read("alice")).doesNotContain("meanwhile");
+        network.skipTo(LocalDate.now(ZoneOffset.UTC).plusDays(5));
+        network.succeeds("key link found alice");
+        assertThat(read("found")).contains("locked for this key");
+        network.succeeds("space keys --as bob");
+        assertThat(read("found")).contains("meanwhile");
+    }
+
+    @Test
+    void theCommandThatRemovesAKeyShutsItOutOfALargeSpace() {
+        try (var client = connect()) {
+            var assembly = new Assembly(client, network.wallet().key("steward"), 70);
+            Assembly.Device admin = assembly.members.getFirst();
+            admin.does(new Operation.Invite(assembly.space, 0));
+            network.succeeds("space join 1 --as alice");
+            network.succeeds("key new tablet");
+            network.succeeds("key add tablet --as alice");
+            network.succeeds("space post 1 first --as alice");
+            admin.does(new Operation.Invite(assembly.space, 1));
+            admin.posts("second");
+
+            network.succeeds(
+                    "access revoke " + network.wallet().key("tablet").secret().publicKey() + " --as alice");
+            admin.posts("third");
+
+            assertThat(read("tablet")).contains("second").doesNotContain("third");
+            Wallet.Key tablet = network.wallet().key("tablet");
+            assertThat(assembly.new Device(0, tablet.secret(), 0).readsTheNewest())
+                    .isEmpty();
+        }
     }
 
     private LedgerClient connect() {

@@ -1,9 +1,12 @@
 package coop.tidewater.cli;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.FrameWriter;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.wire.Encoder;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -21,6 +24,7 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /** Takes commands' requests as a node would, and answers with whatever frames a test likes. */
 final class FalseNode extends ChannelInitializer<SocketChannel> implements AutoCloseable {
@@ -44,6 +48,18 @@ final class FalseNode extends ChannelInitializer<SocketChannel> implements AutoC
             var frames = new Encoder();
             new FrameWriter(ledger.genesis(), null, 0).write(asked.tag(), new Response.Value(answer), frames);
             return frames.toBytes();
+        });
+    }
+
+    /** It passes all else on to a real node. */
+    static FalseNode refusingPosts(SmallNetwork network, LongPredicate posts, Problem.Code code) {
+        return new FalseNode(asked -> {
+            if (asked.request() instanceof Request.Read(Query.OfPost query, long _) && posts.test(query.post())) {
+                var refusal = new Encoder();
+                new Frame.Reply(asked.tag(), new Problem(code, "not from here")).encode(refusal);
+                return refusal.toBytes();
+            }
+            return network.ask(asked);
         });
     }
 

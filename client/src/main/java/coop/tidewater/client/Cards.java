@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.AccountCard;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,15 @@ public final class Cards {
     public static CompletableFuture<Reading<AccountCard>> fromAccount(LedgerClient client, long account) {
         return client.readNewest(new Query.OfAccount(account))
                 .thenApply(whole -> new Reading<>(whole.value().map(AccountCard::of), whole.block()));
+    }
+
+    /** Whether the account has the one key in place of the other, which can then read nothing else of it. It blocks. */
+    public static boolean showReplaced(LedgerClient client, long account, PublicKey old, PublicKey next) {
+        Reading<AccountCard> now = of(client, account).join();
+        return now.value()
+                .map(card -> card.accessAt(now.block().timeMillis()).keys())
+                .filter(keys -> keys.contains(next) && !keys.contains(old))
+                .isPresent();
     }
 
     private static CompletableFuture<Reading<AccountCard>> read(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The keys that a client may read with, if a node asks who is reading. It is thread-safe. */
 public final class ReadingKeys {
     /** Each costs a round trip, and tells the node of one more account that this client has a key to. */
-    private static final int MOST_TRIED = 16;
+    private static final int MOST_ACCOUNTS_TRIED = 16;
 
     /** @param account any, for a seat's key or one that an operator trusts */
     public record Key(long account, SigningKey secret) {
@@ -28,7 +28,7 @@ public final class ReadingKeys {
     }
 
     /** The newest first, here and in each account's list. */
-    private final Deque<Key> recent = new ArrayDeque<>();
+    private final Deque<Long> recent = new ArrayDeque<>();
 
     private final Map<Long, Deque<Key>> byAccount = new HashMap<>();
     private @Nullable Key trusted;
@@ -36,8 +36,10 @@ public final class ReadingKeys {
 
     public synchronized ReadingKeys add(long account, SigningKey secret) {
         var key = new Key(account, secret);
-        putFirst(key, recent);
-        putFirst(key, byAccount.computeIfAbsent(account, _ -> new ArrayDeque<>(1)));
+        Deque<Key> keys = byAccount.computeIfAbsent(account, _ -> new ArrayDeque<>(1));
+        keys.removeIf(key::isSameAs);
+        keys.addFirst(key);
+        putFirst(account);
         return this;
     }
 
@@ -52,12 +54,11 @@ public final class ReadingKeys {
         unloaded = keys;
     }
 
-    private static void putFirst(Key key, Deque<Key> keys) {
-        keys.removeIf(key::isSameAs);
-        keys.addFirst(key);
-        if (keys.size() > MOST_TRIED) {
-            keys.removeLast();
+    private void putFirst(long account) {
+        if (!recent.remove(account) && recent.size() >= MOST_ACCOUNTS_TRIED) {
+            recent.removeLast();
         }
+        recent.addFirst(account);
     }
 
     /** The likeliest for that request, of those that have not been refused. */
@@ -66,24 +67,34 @@ public final class ReadingKeys {
             return Optional.of(trusted);
         }
         load();
-        Stream<Key> own = accountOf(request).map(byAccount::get).stream().flatMap(Deque::stream);
-        return Stream.of(Stream.ofNullable(trusted), own, recent.stream())
-                .flatMap(keys -> keys)
-                .filter(key -> refused.size() < MOST_TRIED && refused.stream().noneMatch(key::isSameAs))
+        // A folder keeps an account's former keys too, and any of them may be the present one.
+        Stream<Key> others = Stream.concat(accountOf(request).filter(byAccount::containsKey).stream(), recent.stream())
+                .distinct()
+                .limit(MOST_ACCOUNTS_TRIED)
+                .flatMap(this::keysOf);
+        return Stream.concat(Stream.ofNullable(trusted), others)
+                .filter(key -> refused.stream().noneMatch(key::isSameAs))
                 .findFirst();
     }
 
+    /** They are then the first to be tried. */
     synchronized List<SigningKey> of(long account) {
         load();
-        return Stream.ofNullable(byAccount.get(account))
-                .flatMap(Deque::stream)
-                .map(Key::secret)
-                .toList();
+        if (byAccount.containsKey(account)) {
+            putFirst(account);
+        }
+        return keysOf(account).map(Key::secret).toList();
+    }
+
+    private Stream<Key> keysOf(long account) {
+        return Stream.ofNullable(byAccount.get(account)).flatMap(Deque::stream);
     }
 
     private void load() {
         for (Key key : unloaded.get()) {
-            recent.addLast(key);
+            if (!recent.contains(key.account)) {
+                recent.addLast(key.account);
+            }
             byAccount.computeIfAbsent(key.account, _ -> new ArrayDeque<>(1)).addLast(key);
         }
         unloaded = List::of;

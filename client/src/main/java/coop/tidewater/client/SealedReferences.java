@@ -3,6 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.action.SealedTransfer;
@@ -147,7 +148,7 @@ public final class SealedReferences {
         }
         long other = line.counterparty();
         Hash context = line.change() > 0 ? contextOf(other, account) : contextOf(account, other);
-        return read(sealed.post())
+        return envelopeOf(line, sealed.post())
                 .flatMap(post -> ReferenceEnvelope.of(post.text()))
                 .flatMap(envelope -> ownSecretOf(envelope, context)
                         .or(() -> sharedBy(account, sealed.post()))
@@ -164,14 +165,22 @@ public final class SealedReferences {
                 .findFirst();
     }
 
-    /** A plain reference may name a stranger's post. */
+    /** A plain reference may name a stranger's post. Only its action proves that, and no node's refusal does. */
+    private Optional<WholePost> envelopeOf(StatementLine line, long post) {
+        try {
+            return read(post);
+        } catch (CompletionException failure) {
+            if (!LedgerException.isDenial(failure)
+                    || (client.entryAt(line.position()).join().transaction() instanceof Action action
+                            && action.operation() instanceof SealedTransfer)) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
     private Optional<WholePost> read(long post) {
-        return client.readNewest(new Query.OfPost(post))
-                .thenApply(Reading::value)
-                .exceptionallyCompose(failure -> LedgerException.isDenial(failure)
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(failure))
-                .join();
+        return client.readNewest(new Query.OfPost(post)).join().value();
     }
 
     private Optional<byte[]> sharedBy(long sender, long post) {
@@ -202,7 +211,7 @@ public final class SealedReferences {
         return secrets;
     }
 
-    /** Lets a key that is about to join or replace the signer's read all that this can. Gives how many references those are. */
+    /** Lets a key that is about to join or replace the signer's read all that this can, or throws. Gives how many references those are. */
     public long handOver(PublicKey device, Function<Operation, Action> sign) {
         return share(account, List.of(device), sign);
     }
@@ -214,6 +223,9 @@ public final class SealedReferences {
 
     /** What it has gathered is sent even if the rest cannot be read. */
     private long share(long party, List<PublicKey> readers, Function<Operation, Action> sign) {
+        if (client.isInVersion1().join()) {
+            return 0;
+        }
         var gathered = new ArrayList<Unsealed>();
         var failure = new AtomicReference<CompletionException>();
         try {
@@ -236,8 +248,13 @@ public final class SealedReferences {
             byte[] plain = new Encoder()
                     .list(part, (each, out) -> out.varint(each.post).raw(each.secret))
                     .toBytes();
-            client.submit(sign.apply(new ShareReferences(envelopeFor(party, readers, plain))))
-                    .join();
+            Outcome outcome = client.submit(sign.apply(new ShareReferences(envelopeFor(party, readers, plain))))
+                    .join()
+                    .outcome();
+            if (!outcome.succeeded()) {
+                failure.set(new CompletionException(
+                        new IllegalStateException(outcome.verdict().reason())));
+            }
         });
         CompletionException unread = failure.get();
         if (unread != null) {

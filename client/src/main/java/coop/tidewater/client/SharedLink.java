@@ -102,7 +102,18 @@ public sealed interface SharedLink {
                 client.submit(member.sign(new Operation.RotateKey(NewKey.forRotation(key, account))))
                         .join();
             }
-            return hasOnly(client, key);
+            if (!hasOnly(client, key)) {
+                return false;
+            }
+            // What was paid to the waiting account is sealed for the link's key, which could sign nothing but the
+            // rotation.
+            client.readAs(account, ticket);
+            client.readAs(account, key);
+            new SealedReferences(client, account)
+                    .handOver(
+                            key.publicKey(),
+                            share -> client.member(account, key).join().sign(share));
+            return true;
         }
 
         /** A second key or a guardian would leave whoever made the link a way back in. */

@@ -151,9 +151,7 @@ public final class ClosedSpace {
         Envelopes.SealedText sealed =
                 Envelopes.parse(bytes, Envelopes.SealedText::decode).orElse(null);
         forgetWhatWasGivenUp();
-        if (sealed == null
-                || sealed.epoch() >= epochsBelow
-                || log.epoch(sealed.epoch()).isEmpty()) {
+        if (sealed == null || sealed.epoch() >= epochsBelow || !isKeyEpoch(sealed.epoch())) {
             return new Opened(Legibility.GARBLED, Optional.empty());
         }
         Optional<byte[]> secret = log.known(sealed.epoch());
@@ -170,6 +168,13 @@ public final class ClosedSpace {
         return new Opened(text.isPresent() ? Legibility.READABLE : Legibility.GARBLED, text);
     }
 
+    private boolean isKeyEpoch(long post) {
+        if (log.epoch(post).isEmpty()) {
+            log.requireGivenIfLinked(secrecy(), post);
+        }
+        return log.epoch(post).isPresent();
+    }
+
     /**
      * For each visit, after reading. It replaces a key epoch that is open to a key which has left, asks for the secrets that {@link #open}
      * lacked, and gives other members' devices those that they have asked for. It does nothing for one who is not a member.
@@ -184,15 +189,20 @@ public final class ClosedSpace {
         ask(secrecy, open.getOrDefault(own, Set.of()));
         open.forEach((asker, epochs) -> {
             if (!asker.equals(own)) {
-                grant(secrecy, asker, epochs.stream(), this::isMember);
+                grant(log, secrecy, asker, epochs.stream(), this::isMember);
             }
         });
     }
 
-    /** Gives another key of this account all that this one can read. Do it before a rotation: there may be no other member to ask. */
+    /**
+     * Gives another key of this account all that this one can read. Do it before a rotation: there may be no other member to ask. If no node
+     * gives some note, it hands over the rest, and then throws.
+     */
     public void handOver(PublicKey next) {
         Secrecy secrecy = secrecy();
-        grant(secrecy, new Holder(own.account(), next), KeyLog.epochsAmong(log.back(secrecy)), _ -> true);
+        KeyLog given = log.withoutTheUnavailable();
+        grant(given, secrecy, new Holder(own.account(), next), KeyLog.epochsAmong(given.back(secrecy)), _ -> true);
+        given.requireAllGiven();
     }
 
     public boolean isMember() {
@@ -282,11 +292,12 @@ public final class ClosedSpace {
     }
 
     /** The recipient is checked last. Reads never go back, so no node can then hide a removal that came before any of these key epochs. */
-    private void grant(Secrecy secrecy, Holder recipient, Stream<Long> epochs, Predicate<Holder> mayHave) {
-        epochs.takeWhile(epoch -> log.epoch(epoch).isPresent())
-                .filter(epoch -> log.entitles(secrecy, epoch, recipient.account()))
+    private void grant(
+            KeyLog notes, Secrecy secrecy, Holder recipient, Stream<Long> epochs, Predicate<Holder> mayHave) {
+        epochs.takeWhile(epoch -> notes.epoch(epoch).isPresent())
+                .filter(epoch -> notes.entitles(secrecy, epoch, recipient.account()))
                 .gather(Gatherers.windowFixed(KeyNote.MAX_EXCHANGED_EPOCHS))
-                .map(some -> log.secretsOf(secrecy, some))
+                .map(some -> notes.secretsOf(secrecy, some))
                 .filter(secrets -> !secrets.isEmpty() && mayHave.test(recipient))
                 .forEach(secrets -> sendGrant(secrecy, envelopes.newGrant(recipient.key(), secrets)));
     }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** A space's key notes, and the secrets that one device can draw from them. It keeps nothing that the ledger and the key would not give again. */
@@ -35,8 +36,10 @@ final class KeyLog {
     private final Map<Long, Entry> entries;
     private final Map<Long, byte[]> secrets;
 
-    /** Present in a log that does without them. */
-    private final Optional<Set<Long>> unavailable;
+    private final boolean doesWithout;
+
+    /** Why the nodes did not give those posts, when they were last asked. That proves nothing. */
+    private final Map<Long, LedgerException> refusals = new ConcurrentHashMap<>();
 
     /** What notes say is a key epoch's secret. It is checked when it is needed. */
     private final Map<Long, List<byte[]>> offered = new HashMap<>();
@@ -58,7 +61,7 @@ final class KeyLog {
         this.ownKeys = Hpke.KeyPair.of(key);
         this.entries = new HashMap<>();
         this.secrets = new HashMap<>();
-        this.unavailable = Optional.empty();
+        this.doesWithout = false;
     }
 
     private KeyLog(KeyLog whole) {
@@ -68,7 +71,7 @@ final class KeyLog {
         this.ownKeys = whole.ownKeys;
         this.entries = whole.entries;
         this.secrets = whole.secrets;
-        this.unavailable = Optional.of(new HashSet<>());
+        this.doesWithout = true;
     }
 
     /**
@@ -79,13 +82,32 @@ final class KeyLog {
         return new KeyLog(this);
     }
 
+    /** Throws if it has had to do without a note. */
+    void requireAllGiven() {
+        refusals.keySet().forEach(this::requireGiven);
+    }
+
+    /** Throws if that post was refused, though it is in the chain of notes. */
+    void requireGivenIfLinked(Secrecy secrecy, long post) {
+        for (long next = secrecy.newestNote(); next >= post && refusals.containsKey(post); ) {
+            next = link(next).previous();
+        }
+    }
+
+    private void requireGiven(long post) {
+        LedgerException refusal = refusals.get(post);
+        if (refusal != null) {
+            throw new CompletionException(refusal);
+        }
+    }
+
     /** The newest first. Each is fetched as the stream reaches it. */
     Stream<Entry> back(Secrecy secrecy) {
         return Stream.iterate(
                         secrecy.newestNote(),
                         post -> post != Post.NONE,
-                        post -> entry(post).previous())
-                .map(this::entry);
+                        post -> link(post).previous())
+                .map(this::link);
     }
 
     static Stream<Long> epochsAmong(Stream<Entry> notes) {
@@ -133,8 +155,8 @@ final class KeyLog {
         }
         for (long post = secrecy.newestNote();
                 post > epoch && known(epoch).isEmpty();
-                post = entry(post).previous()) {
-            drawOn(entry(post));
+                post = link(post).previous()) {
+            drawOn(link(post));
         }
         return known(epoch);
     }
@@ -156,7 +178,9 @@ final class KeyLog {
                     .or(() -> unwrapped.contains(epoch) ? Optional.empty() : unwrap(epoch))
                     .ifPresent(secret -> secrets.put(epoch, secret));
             offered.remove(epoch);
-            unwrapped.add(epoch);
+            if (refusals.isEmpty()) {
+                unwrapped.add(epoch);
+            }
         }
         return Optional.ofNullable(secrets.get(epoch));
     }
@@ -186,23 +210,40 @@ final class KeyLog {
     /** Fetches them side by side. */
     void fetch(List<Long> posts) {
         List<Long> lacking = posts.stream()
-                .filter(post -> !entries.containsKey(post)
-                        && !unavailable.orElse(Set.of()).contains(post))
+                .filter(post -> !entries.containsKey(post) && !(doesWithout && refusals.containsKey(post)))
                 .toList();
-        try {
-            keep(view.keyNotes(lacking));
-        } catch (CompletionException failure) {
-            if (!(failure.getCause() instanceof LedgerException refusal && refusal.code() == Problem.Code.ARCHIVED)) {
-                throw failure;
-            }
-            unavailable.orElseThrow(() -> failure).addAll(lacking);
-        }
+        lacking.forEach(refusals::remove);
+        SpaceView.inBulk(
+                        lacking,
+                        post -> view.keyNote(post)
+                                .exceptionally(failure -> absentAfter(post, failure))
+                                .thenApply(Optional::stream))
+                .forEach(found -> entries.put(
+                        found.number(),
+                        new Entry(
+                                found.number(),
+                                found.post().previous(),
+                                Envelopes.parse(found.text(), KeyNote::decode))));
     }
 
-    private void keep(List<WholePost> notes) {
-        notes.forEach(found -> entries.put(
-                found.number(),
-                new Entry(found.number(), found.post().previous(), Envelopes.parse(found.text(), KeyNote::decode))));
+    /** A hostile member can name another closed space's post as a note, and that must stop nobody from reading or posting. */
+    private Optional<WholePost> absentAfter(long post, Throwable failure) {
+        if (failure.getCause() instanceof LedgerException refusal
+                && (refusal.code() == Problem.Code.FORBIDDEN
+                        || (doesWithout && refusal.code() == Problem.Code.ARCHIVED))) {
+            refusals.put(post, refusal);
+            return Optional.empty();
+        }
+        throw new CompletionException(failure.getCause());
+    }
+
+    /** For a post that the ledger names as a note of this space, so that no member may be refused it. */
+    private Entry link(long post) {
+        Entry entry = entry(post);
+        if (!doesWithout) {
+            requireGiven(post);
+        }
+        return entry;
     }
 
     private Entry entry(long post) {

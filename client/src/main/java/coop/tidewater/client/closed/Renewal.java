@@ -125,11 +125,12 @@ record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, Si
                 kept.stream().flatMap(group -> group.accounts().stream()).collect(Collectors.toSet());
         var bounds = new TreeSet<>(List.of(-1L));
         kept.forEach(group -> bounds.add(group.accounts().getFirst()));
-        return view
-                .holdersOf(members.stream()
-                        .filter(member -> !covered.contains(member))
-                        .toList())
-                .stream()
+        List<Long> lacking =
+                members.stream().filter(member -> !covered.contains(member)).toList();
+        Map<Long, List<Holder>> holders =
+                view.holdersOf(lacking).stream().collect(Collectors.groupingBy(Holder::account));
+        return lacking.stream()
+                .flatMap(member -> holders.getOrDefault(member, List.of(new Holder(member, key.publicKey()))).stream())
                 .collect(Collectors.groupingBy(holder -> bounds.floor(holder.account())))
                 .values()
                 .stream()
@@ -155,8 +156,11 @@ record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, Si
         return space.members() <= SMALL_SPACE_MEMBERS ? view.members() : List.of(account);
     }
 
+    /** An account keeps no key while it is being recovered. It is listed with the maker's, so that it can ask for the secret afterwards. */
     private static boolean agrees(Group group, long member, List<Device> proved) {
-        return devicesOf(member, group.devices()).equals(devicesOf(member, proved));
+        Set<Device> kept = devicesOf(member, proved);
+        return devicesOf(member, group.devices())
+                .equals(kept.isEmpty() ? Set.of(new Holder(member, group.maker().key()).device()) : kept);
     }
 
     private static Set<Device> devicesOf(long member, List<Device> devices) {

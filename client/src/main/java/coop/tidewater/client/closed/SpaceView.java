@@ -1,10 +1,8 @@
 package coop.tidewater.client.closed;
 
 import coop.tidewater.client.LedgerClient;
-import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Lists;
 import coop.tidewater.client.closed.KeyNote.Holder;
-import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Post;
@@ -14,8 +12,8 @@ import coop.tidewater.protocol.tree.Sorts;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -32,24 +30,12 @@ record SpaceView(LedgerClient client, long number) {
                 .orElseThrow(() -> new ClosedSpaceException("there is no closed space " + number));
     }
 
-    /** Without any that is no key note of this space. */
-    List<WholePost> keyNotes(List<Long> posts) {
-        return inBulk(
-                posts,
-                post -> client.read(new Query.OfPost(post))
-                        .thenApply(found -> found.value().stream()
-                                .filter(whole -> whole.post().space() == number
-                                        && whole.post().author() == Post.NOBODY))
-                        .exceptionallyCompose(failure -> isDenial(failure)
-                                ? CompletableFuture.completedFuture(Stream.empty())
-                                : CompletableFuture.failedFuture(failure)));
-    }
-
-    /** A hostile member can name another closed space's post as a note, and that must stop nobody. */
-    private static boolean isDenial(Throwable failure) {
-        return (failure instanceof CompletionException ? failure.getCause() : failure)
-                        instanceof LedgerException refusal
-                && refusal.code() == Problem.Code.FORBIDDEN;
+    /** Empty if that post is no key note of this space. */
+    CompletableFuture<Optional<WholePost>> keyNote(long post) {
+        return client.read(new Query.OfPost(post))
+                .thenApply(found -> found.value()
+                        .filter(whole ->
+                                whole.post().space() == number && whole.post().author() == Post.NOBODY));
     }
 
     /** By the device's own account, which it may read even if it is not in the space. */

@@ -151,12 +151,7 @@ public record Intention(
                 hasAccess(client, ward, access -> holds(new Motion.KeepOnly(next.key()), access));
             case Operation.AddKey(NewKey added) ->
                 hasAccess(client, account, access -> access.keys().contains(added.key()));
-            case Operation.RotateKey(NewKey next) ->
-                hasAccess(
-                        client,
-                        account,
-                        access -> access.keys().contains(next.key())
-                                && !access.keys().contains(key.publicKey()));
+            case Operation.RotateKey(NewKey next) -> Cards.showReplaced(client, account, key.publicKey(), next.key());
             case Depart(long moved, OptionalInt coop) ->
                 coop.isPresent()
                         ? shows(client, new Query.OfEntry<>(Sorts.ACCOUNTS, coop.getAsInt(), moved), _ -> true)

@@ -1,0 +1,119 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.SharedLink;
+import coop.tidewater.client.outbox.Intention;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Problem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A key that takes another's place reads all that the old one could. */
+@Timeout(300)
+class HandingOverTest {
+    @TempDir
+    Path folder;
+
+    /** The posts are a group, a key epoch, a text and an envelope. */
+    @Test
+    void aKeyIsNotReplacedWhileANodeKeepsBackWhatItShouldHandOver() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            network.succeeds("space create Board --closed --as alice");
+            network.succeeds("space post 1 minutes --as alice");
+            network.succeeds("pay alice 5 --reference Plumber --as bob");
+            network.succeeds("key new phone");
+            LongStream.of(0, 1, 3).forEach(hidden -> {
+                try (var liar = FalseNode.refusingPosts(network, post -> post == hidden, Problem.Code.FORBIDDEN)) {
+                    String node = " --node " + liar.listen();
+                    assertThat(network.fails("key rotate phone --as alice" + node))
+                            .contains("NOT replaced", "--leave-behind");
+                    if (hidden == 1) {
+                        assertThat(network.fails("space read 1 --as alice" + node))
+                                .doesNotContain("garbled");
+                    }
+                }
+            });
+            try (var liar = FalseNode.refusingPosts(network, _ -> true, Problem.Code.FORBIDDEN)) {
+                network.succeeds("key rotate phone --leave-behind --as alice --node " + liar.listen());
+            }
+            assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    @Test
+    void aRotationWhoseCommandWasKilledIsFinishedByItsRepeat() throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            Wallet wallet = keepOnly("bob", network);
+            network.succeeds("key new phone");
+            try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+                var rotation = new Operation.RotateKey(wallet.keyFor(1, "phone"));
+                new Outbox(client, wallet.path())
+                        .perform(Intention.of(1, wallet.key("bob").secret(), rotation));
+            }
+
+            String code = network.succeeds("key code phone --for bob").strip();
+            Path file = wallet.path().resolve("keys/phone.key");
+            Path elsewhere = Files.move(file, folder.resolve("phone.key"));
+            assertThat(network.succeeds("key rotate " + code + " --as bob")).contains("replaced already");
+            Files.move(elsewhere, file);
+            assertThat(network.succeeds("key rotate phone --as bob")).contains("done");
+            network.succeeds("pay 0-98 1 --as phone");
+        }
+    }
+
+    @Test
+    void theEighteenthKeyInAFolderReadsWhatTheFirstCould() throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("pay alice 5 --reference Plumber --as bob");
+            keepOnly("alice", network);
+            String present = "alice";
+            for (int number = 10; number < 27; number++) {
+                network.succeeds("key new phone" + number);
+                network.succeeds("key rotate phone" + number + " --as " + present);
+                present = "phone" + number;
+            }
+
+            keepOnly(present, network);
+            assertThat(network.succeeds("statement " + present)).contains("Plumber");
+        }
+    }
+
+    @Test
+    void aNewMemberReadsWhatWasSealedForHerInvitation() throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            String link = network.succeeds("link invite Erin --as steward")
+                    .lines()
+                    .filter(line -> line.contains(SharedLink.MARK))
+                    .findFirst()
+                    .orElseThrow()
+                    .strip();
+            String erin = AccountName.of(((SharedLink.Invitation) SharedLink.parse(link)).account());
+            network.succeeds("pay " + erin + " 20 --reference Welcome --as alice");
+
+            network.succeeds("link join " + link + " erin");
+
+            keepOnly("erin", network);
+            assertThat(network.succeeds("statement erin")).contains("Welcome");
+        }
+    }
+
+    private static Wallet keepOnly(String name, SmallNetwork network) throws IOException {
+        Wallet wallet = network.wallet();
+        for (Wallet.Key key : wallet.keys()) {
+            if (!key.name().equals(name)) {
+                Files.delete(wallet.path().resolve("keys/" + key.name() + ".key"));
+            }
+        }
+        return wallet;
+    }
+}
