@@ -1,11 +1,13 @@
 /** What a member sets up outlives a change of phones, and the page says truly what a vote does, and when. */
 import { expect } from "@playwright/test";
-import { TaggedRequest } from "../src/frames.ts";
+import { Request } from "../src/frames.ts";
 import { acceptInvitation, accountName, inviteMember, PaymentRun, provePossession, SigningKey } from "../src/index.ts";
+import { Pass } from "../src/visit.ts";
 import { Reader } from "../src/wire.ts";
 import { Person, PHONE } from "./person.ts";
 import { Resident, type Town, test } from "./town.ts";
 
+const KIND_OF_A_PASS = 9;
 const THREE_DAYS = 3n * 86_400n;
 
 function expectInThreeDays(text: string): void {
@@ -95,10 +97,11 @@ test("a new member reads what was sealed for her invitation, and no failed hand-
   await old.press("It replaces this device");
   await expect(old.dialog).toContainText("takes this one's place");
   await old.page.route(/v1\/batch/, (route) => {
-    const body = route.request().postDataBuffer();
-    return body && TaggedRequest.read(new Reader(Uint8Array.from(body))).request.kind === "lines"
-      ? route.abort()
-      : route.continue();
+    const body = Uint8Array.from(route.request().postDataBuffer() ?? []);
+    if (body[1] !== KIND_OF_A_PASS) return route.continue();
+    const reader = new Reader(body.subarray(2));
+    Pass.read(reader);
+    return Request.read(reader).kind === "lines" ? route.abort() : route.continue();
   });
   await old.press("Replace this device");
   await expect(old.dialog).toContainText("nothing was replaced");

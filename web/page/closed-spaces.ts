@@ -1,8 +1,6 @@
 /** What a change of the member's own keys means for all their closed spaces and sealed references. */
-import { ClosedSpace, handOverReferences, keeps, toHex } from "../src/index.ts";
+import { ClosedSpace, handOverReferences } from "../src/index.ts";
 import type { Session } from "./session.ts";
-
-const TENDED = "keys-when-tended";
 
 export const canOpenSpaces = async ({ key }: Session) => isSecureContext && (await key.openingSecret()) !== undefined;
 
@@ -16,16 +14,4 @@ export async function handOver(session: Session, key: Uint8Array): Promise<void>
   if (await canOpenSpaces(session)) await handOverReferences(session.member, key, session.connection.once).catch(note);
   for (const space of await spacesOf(session)) await space.handOver(key).catch(note);
   if (failures.length > 0) throw failures[0];
-}
-
-/** In a large space nobody else looks whether this account has lost a key. */
-export async function shutOutRemovedKeys(session: Session): Promise<void> {
-  const { access, keyring } = session;
-  const kept = access?.keys
-    .filter((key) => keeps(access, key))
-    .map(toHex)
-    .join();
-  if (kept === undefined || kept === keyring.shelf.get(TENDED)) return;
-  if (session.record?.roles.length) for (const space of await spacesOf(session)) await space.tend();
-  keyring.shelf.set(TENDED, kept);
 }

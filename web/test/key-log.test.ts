@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Envelopes } from "../src/closed/envelopes.ts";
 import { KeyLog } from "../src/closed/key-log.ts";
-import { KeyNote } from "../src/closed/key-note.ts";
+import { type Holder, KeyNote } from "../src/closed/key-note.ts";
 import { Renewal } from "../src/closed/renewal.ts";
 import type { Closed, SpaceView } from "../src/closed/space-view.ts";
 import { SigningKey } from "../src/crypto.ts";
@@ -52,7 +52,8 @@ test("a node's refusal does not end the chain of notes, or complete a hand-over"
   assert.throws(() => given.requireAllGiven(), NoAnswer);
 });
 
-test("a key epoch is sound though a member is being recovered, and that member is entitled to it", async () => {
+/** @param others the keys that account 6 keeps */
+async function withAnEpoch(members: bigint, others: readonly Holder[]) {
   const notes: WholePost[] = [];
   const post = async (note: KeyNote) =>
     BigInt(notes.push({ number: BigInt(notes.length), text: KeyNote.encode(note) } as WholePost) - 1);
@@ -60,14 +61,32 @@ test("a key epoch is sound though a member is being recovered, and that member i
     keyNotes: async (posts) => notes.filter(({ number }) => posts.includes(number)),
     members: async () => [6n, own.account],
     membersAmong: async (_) => [],
-    holdersOf: async (_) => [{ account: own.account, key: own.key.publicKey }],
+    holdersOf: async (accounts) => [
+      ...others.filter(({ account }) => accounts.includes(account)),
+      { account: own.account, key: own.key.publicKey },
+    ],
   } satisfies Partial<SpaceView> as unknown as SpaceView;
   const log = new KeyLog(view, envelopes, own);
   const renewal = new Renewal(view, log, envelopes, own);
-  const inTurn = (turn: bigint) => ({ members: 2n, secrecy: { showsPast: false, turn } }) as Closed;
+  const inTurn = (turn: bigint) => ({ members, secrecy: { showsPast: false, turn } }) as Closed;
 
   const epoch = await post(await renewal.next(inTurn(0n), [], post));
+  return { log, renewal, epoch, after: inTurn(1n) };
+}
 
-  assert.ok(await renewal.isSound(inTurn(1n), epoch));
-  assert.ok(await log.entitles(inTurn(1n).secrecy, epoch, 6n));
+test("a key epoch is sound though a member is being recovered, and that member is entitled to it", async () => {
+  const { log, renewal, epoch, after } = await withAnEpoch(2n, []);
+
+  assert.ok(await renewal.isSound(after, epoch));
+  assert.ok(await log.entitles(after.secrecy, epoch, 6n));
+});
+
+test("whoever seals for a large space sees that another member's key has left", async () => {
+  const others = [{ account: 6n, key: SigningKey.generate().publicKey }];
+  const { renewal, epoch, after } = await withAnEpoch(70n, others);
+  assert.ok(await renewal.isSound(after, epoch));
+
+  others.pop();
+
+  assert.equal(await renewal.isSound(after, epoch), false);
 });

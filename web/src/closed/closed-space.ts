@@ -139,13 +139,13 @@ export class ClosedSpace {
   }
 
   /**
-   * For each visit, after reading. It replaces a key epoch that is open to a key which has left, asks for the secrets that `open`
+   * For each visit, after reading. It replaces a key epoch that is open to a key which has left this account, asks for the secrets that `open`
    * lacked, and gives other members' devices those that they have asked for. It does nothing for one who is not a member.
    */
   async tend(): Promise<void> {
     if (!(await this.#view.hasOwn(this.#own))) return;
     const { secrecy: found } = await this.#view.space();
-    const secrecy = found.keyEpoch === undefined ? found : await this.#withSoundKeys();
+    const secrecy = found.keyEpoch === undefined ? found : await this.#withSoundKeys(false);
     const open = await this.#openAsks(secrecy);
     const own = open.find(({ asker }) => isHolder(this.#own)(asker));
     await this.#ask(secrecy, own?.epochs ?? new Set());
@@ -177,7 +177,7 @@ export class ClosedSpace {
     return this.#kept.log;
   }
 
-  async #withSoundKeys(): Promise<Secrecy & { keyEpoch: bigint }> {
+  async #withSoundKeys(checksEveryMember = true): Promise<Secrecy & { keyEpoch: bigint }> {
     await pairOfDevice(this.member.key);
     const posted: bigint[] = [];
     for (let tries = 0; ; tries++) {
@@ -186,7 +186,13 @@ export class ClosedSpace {
         secrecy,
         secrecy: { keyEpoch },
       } = space;
-      const renewal = new Renewal(this.#view, this.#log.withoutTheUnavailable(), this.#envelopes, this.member);
+      const renewal = new Renewal(
+        this.#view,
+        this.#log.withoutTheUnavailable(),
+        this.#envelopes,
+        this.member,
+        checksEveryMember,
+      );
       if (keyEpoch !== undefined && (await renewal.isSound(space, keyEpoch))) return { ...secrecy, keyEpoch };
       if (!(await this.#view.hasOwn(this.#own)))
         throw new Error(`this key is not that of a member of space ${this.#view.number}`);

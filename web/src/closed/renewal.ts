@@ -16,8 +16,6 @@ import {
 } from "./key-note.ts";
 import type { Closed, SpaceView } from "./space-view.ts";
 
-/** In a space up to this size, whoever posts checks every member's keys. In a larger one, each member checks their own. */
-const SMALL_SPACE_MEMBERS = 32n;
 /** A smaller group is made anew, with its neighbours if they are too. */
 const MIN_KEPT_DEVICES = 64;
 /** An account's devices stay together, so a group needs room for one more account. */
@@ -30,6 +28,8 @@ export class Renewal {
     private readonly log: KeyLog,
     private readonly envelopes: Envelopes,
     private readonly own: Member,
+    /** As whoever seals must. A visitor checks only their own keys, or each would read every card. */
+    private readonly checksEveryMember = true,
   ) {}
 
   /** Whether this device can read what is sealed for it, and no key that is known to have left can. */
@@ -38,16 +38,19 @@ export class Renewal {
     const epoch = await log.epoch(number);
     if (!epoch || !(await log.unwrap(number)) || !this.envelopes.isSignedFor(epoch, space.secrecy.turn - 1n))
       return false;
-    const checked = await this.#checkedIn(space);
+    if (this.checksEveryMember) await log.fetch(epoch.groups.map(({ post }) => post));
+    const checked = this.checksEveryMember ? await view.members() : [this.own.account];
     const holders = await view.holdersOf(checked);
-    const devices = holders.map(deviceOf);
+    const devices = byAccount(holders);
     for (const member of checked) {
       const group = await log.groupOf(number, member);
       if (!group || !agrees(group, member, devices)) return false;
     }
     const isMaker = isHolder(epoch.maker);
     return (
-      epoch.groups.every(({ maker }) => !checked.includes(maker.account) || devices.some(isDevice(maker))) &&
+      epoch.groups.every(
+        ({ maker }) => !checked.includes(maker.account) || devices.get(maker.account)?.some(isDevice(maker)),
+      ) &&
       (holders.some(isMaker) || (await view.membersAmong([epoch.maker.account])).some(isMaker))
     );
   }
@@ -63,7 +66,11 @@ export class Renewal {
     const members = await this.view.members();
     const last = (await log.back(secrecy, 8 * RECENT_NOTES, ({ note }) => note?.kind === "epoch")).at(-1)?.note;
     const earlier = last?.kind === "epoch" ? last.groups.map((group) => group.post) : [];
-    const groups = await this.#stillSound([...posted.toReversed(), ...earlier], members, await this.#checkedIn(space));
+    const groups = await this.#stillSound(
+      [...posted.toReversed(), ...earlier],
+      members,
+      new Set(this.checksEveryMember ? members : [own.account]),
+    );
     let lacking = await this.#divide(members, [...groups.values()]);
     if (groups.size + lacking.length > MAX_GROUPS) {
       groups.clear();
@@ -88,7 +95,7 @@ export class Renewal {
   }
 
   /** A group's secret is known to its devices and to its maker. So it may be kept while all of those are members, whoever made it. */
-  async #stillSound(posts: bigint[], members: bigint[], checked: bigint[]): Promise<Map<bigint, Group>> {
+  async #stillSound(posts: bigint[], members: bigint[], checked: Set<bigint>): Promise<Map<bigint, Group>> {
     const { view, log } = this;
     await log.fetch(posts);
     const large = new Map<bigint, Group>();
@@ -97,7 +104,7 @@ export class Renewal {
       if (group && group.devices.length >= MIN_KEPT_DEVICES) large.set(post, group);
     }
     const makers = await view.membersAmong([...large.values()].map(({ maker }) => maker.account));
-    const devices = (await view.holdersOf(large.size > 0 ? checked : [])).map(deviceOf);
+    const devices = byAccount(await view.holdersOf(large.size > 0 ? [...checked] : []));
     const [covered, sound] = [new Set<bigint>(), new Map<bigint, Group>()];
     for (const [post, group] of large) {
       const accounts = accountsIn(group);
@@ -106,7 +113,7 @@ export class Renewal {
         accounts.every((account, at) => members[start + at] === account && !covered.has(account)) &&
         makers.some(isHolder(group.maker)) &&
         this.envelopes.isSigned(group) &&
-        accounts.every((account) => !checked.includes(account) || agrees(group, account, devices)) &&
+        accounts.every((account) => !checked.has(account) || agrees(group, account, devices)) &&
         (!accounts.includes(this.own.account) || (await log.secretOfGroup(group)));
       if (!isSound) continue;
       for (const account of accounts) covered.add(account);
@@ -129,10 +136,6 @@ export class Renewal {
     }
     return stretches.flatMap(evenly);
   }
-
-  async #checkedIn({ members }: Closed): Promise<bigint[]> {
-    return members <= SMALL_SPACE_MEMBERS ? this.view.members() : [this.own.account];
-  }
 }
 
 function evenly(holders: Holder[]): Holder[][] {
@@ -146,11 +149,15 @@ function evenly(holders: Holder[]): Holder[][] {
   return groups;
 }
 
+function byAccount(holders: readonly Holder[]): Map<bigint, Device[]> {
+  const devices = new Map<bigint, Device[]>();
+  for (const holder of holders) devices.set(holder.account, [...(devices.get(holder.account) ?? []), deviceOf(holder)]);
+  return devices;
+}
+
 /** An account keeps no key while it is being recovered. It is listed with the maker's, so that it can ask for the secret afterwards. */
-function agrees({ devices, maker }: Group, member: bigint, kept: readonly Device[]): boolean {
-  const proved = kept.some(({ account }) => account === member)
-    ? kept
-    : [deviceOf({ account: member, key: maker.key })];
+function agrees({ devices, maker }: Group, member: bigint, kept: Map<bigint, Device[]>): boolean {
+  const proved = kept.get(member) ?? [deviceOf({ account: member, key: maker.key })];
   const areAmong = (some: readonly Device[], all: readonly Device[]) =>
     some.every((device) => device.account !== member || all.some(isDevice(device)));
   return areAmong(devices, proved) && areAmong(proved, devices);

@@ -70,7 +70,6 @@ final class AccessCommands {
             @Mixin Voting voting,
             @Parameters(paramLabel = "PUBLIC-KEY", description = "As 'commons account' shows it.") String key)
             throws IOException {
-        voting.mayRemoveKeys();
         voting.vote(_ -> new Motion.Revoke(PublicKey.fromHex(key)));
     }
 
@@ -82,7 +81,6 @@ final class AccessCommands {
             throws IOException {
         long ward = voting.ward();
         NewKey newKey = voting.acting().wallet().keyFor(ward, key);
-        voting.mayRemoveKeys();
         voting.cast(_ -> new Operation.Recover(ward, newKey));
     }
 

@@ -4,7 +4,6 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.client.Cards;
 import coop.tidewater.client.LedgerException;
-import coop.tidewater.client.closed.ClosedSpace;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import java.io.IOException;
@@ -31,11 +30,6 @@ record Rotation(Acting acting, String name, NewKey next, boolean leavesBehind) {
             }
             acting.home().say("Your key is replaced already. Only the new one may read the receipt.");
             acting.linkIfHere(name, account);
-        }
-        if (acting.sends() && acting.wallet().hasKey(name)) {
-            try (Session session = acting.open()) {
-                session.keepKeys(acting.wallet().key(name), ClosedSpace::tend);
-            }
         }
     }
 

@@ -4,8 +4,6 @@ import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Forecasts;
-import coop.tidewater.client.closed.ClosedSpace;
-import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
@@ -29,13 +27,6 @@ final class Voting {
 
     @Option(names = "--dry-run", description = "Only say what it would do, and when.")
     private boolean isDryRun;
-
-    private boolean removesKeys;
-
-    /** The command then shuts them out of the signer's closed spaces, since in a large one nobody else looks. */
-    void mayRemoveKeys() {
-        removesKeys = true;
-    }
 
     Acting acting() {
         return acting;
@@ -68,14 +59,8 @@ final class Voting {
             }
         } else if (acting.perform(vote::apply).isPresent()) {
             try (Session session = acting.open()) {
-                Access access = session.access(ward());
-                AccessWords.linesOf(access, session.unit())
+                AccessWords.linesOf(session.access(ward()), session.unit())
                         .forEach(line -> acting.home().say("  " + line));
-                if (removesKeys
-                        && ward() == acting.signersAccount()
-                        && access.empowers(acting.key().secret().publicKey())) {
-                    session.keepKeys(acting.key(), ClosedSpace::tend);
-                }
             } catch (CompletionException e) {
                 acting.home()
                         .warn("the vote is cast, but no node has shown where the account stands: " + Words.explain(e));

@@ -10,6 +10,7 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.client.closed.ClosedSpaceException;
 import coop.tidewater.client.closed.KeyNote;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closed spaces, on nodes that show everything to anybody, as a lying one would. */
 @Timeout(300)
@@ -322,26 +324,57 @@ class ClosedSpacesTest {
     }
 
     @Test
-    void theCommandThatRemovesAKeyShutsItOutOfALargeSpace() {
+    void aRemovedKeyReadsNoMoreOfALargeSpaceThoughItsOwnerStaysAway() {
         try (var client = connect()) {
             var assembly = new Assembly(client, network.wallet().key("steward"), 70);
             Assembly.Device admin = assembly.members.getFirst();
-            admin.does(new Operation.Invite(assembly.space, 0));
-            network.succeeds("space join 1 --as alice");
-            network.succeeds("key new tablet");
-            network.succeeds("key add tablet --as alice");
-            network.succeeds("space post 1 first --as alice");
-            admin.does(new Operation.Invite(assembly.space, 1));
+            Assembly.Device owner = assembly.members.getLast();
+            Assembly.Device stolen = owner.addsAnother();
+            admin.posts("first");
+            assertThat(stolen.readsTheNewest()).contains("first");
+
+            owner.does(new Operation.Vote(owner.account, new Motion.Revoke(stolen.key.publicKey())));
             admin.posts("second");
 
-            network.succeeds(
-                    "access revoke " + network.wallet().key("tablet").secret().publicKey() + " --as alice");
-            admin.posts("third");
+            assertThat(stolen.readsTheNewest()).isEmpty();
+            assertThat(owner.readsTheNewest()).contains("second");
+        }
+    }
 
-            assertThat(read("tablet")).contains("second").doesNotContain("third");
-            Wallet.Key tablet = network.wallet().key("tablet");
-            assertThat(assembly.new Device(0, tablet.secret(), 0).readsTheNewest())
-                    .isEmpty();
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-79: k-80, the ledger does not see that a text was sealed before a key left",
+            withExceptions = AssertionError.class)
+    void aPostThatWasSealedInIgnoranceOfAKeysRemovalIsClosedToIt() {
+        try (var client = connect()) {
+            var assembly = new Assembly(client, network.wallet().key("steward"), 2);
+            Assembly.Device admin = assembly.members.getFirst();
+            Assembly.Device owner = assembly.members.getLast();
+            Assembly.Device stolen = owner.addsAnother();
+            Operation sealed = admin.visit().seal("late".getBytes(UTF_8));
+
+            owner.does(new Operation.Vote(owner.account, new Motion.Revoke(stolen.key.publicKey())));
+            admin.does(sealed);
+
+            assertThat(stolen.readsTheNewest()).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-79: k-51, each join ends the key epoch", withExceptions = ClosedSpaceException.class)
+    void aPostGetsThroughWhileMembersKeepJoining() {
+        try (var client = connect()) {
+            var guests = new Assembly(client, network.wallet().key("steward"), 40).members.iterator();
+            var assembly = new Assembly(client, network.wallet().key("steward"), 2);
+            Assembly.Device admin = assembly.members.getFirst();
+            ClosedSpace space = assembly.members.getLast().visit(_ -> {
+                Assembly.Device guest = guests.next();
+                admin.does(new Operation.Invite(assembly.space, guest.account));
+                guest.does(new Operation.Join(assembly.space));
+            });
+
+            assertThat(space.post("hello".getBytes(UTF_8)).outcome().succeeded())
+                    .isTrue();
         }
     }
 

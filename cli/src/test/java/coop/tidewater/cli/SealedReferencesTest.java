@@ -3,8 +3,17 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Member;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On a private network. Each device has a folder with only its own key. */
 @Timeout(300)
@@ -52,6 +62,28 @@ class SealedReferencesTest {
                             .flatMap(contents ->
                                     Stream.of("Order9", "Oncologist", "Plumber").filter(contents::contains)))
                     .containsOnly("Order9");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-79: k-30, nobody can check an envelope but its reader",
+            withExceptions = AssertionError.class)
+    void aPayeeCanOpenEveryReferenceThatItsPayerCanProve(@TempDir Path folder) throws IOException {
+        try (var started = new SmallNetwork(folder);
+                var client = started.wallet().clientOf(started.wallet().network(), Patience.STANDARD)) {
+            Member alice =
+                    client.member(0, started.wallet().key("alice").secret()).join();
+            var hollow = new SealedTransfer(
+                    5,
+                    Opening.of("Settled").commitment(),
+                    List.of(),
+                    Operation.Publish.of(Post.mailboxOf(1), new byte[99]));
+            Action action = alice.sign(hollow);
+            Receipt receipt = client.submit(action).join();
+
+            assertThat(SealedReferences.open(client, action, receipt).isPresent())
+                    .isEqualTo(receipt.outcome().succeeded());
         }
     }
 

@@ -113,7 +113,7 @@ public final class ClosedSpace {
         MalformedException.require(
                 text.length >= 1 && text.length <= MAX_TEXT_BYTES,
                 "a post to a closed space has from 1 to " + MAX_TEXT_BYTES + " bytes");
-        Secrecy secrecy = withSoundKeys();
+        Secrecy secrecy = withSoundKeys(true);
         byte[] sealed = envelopes.sealText(
                 secrecy.keyEpoch(),
                 log.epoch(secrecy.keyEpoch()).orElseThrow(),
@@ -123,7 +123,7 @@ public final class ClosedSpace {
     }
 
     WriteRecords seal(WriteRecords plain) {
-        Secrecy secrecy = withSoundKeys();
+        Secrecy secrecy = withSoundKeys(true);
         KeyEpoch epoch = log.epoch(secrecy.keyEpoch()).orElseThrow();
         return plain.withValues(
                 put -> envelopes.sealText(
@@ -176,7 +176,7 @@ public final class ClosedSpace {
     }
 
     /**
-     * For each visit, after reading. It replaces a key epoch that is open to a key which has left, asks for the secrets that {@link #open}
+     * For each visit, after reading. It replaces a key epoch that is open to a key which has left this account, asks for the secrets that {@link #open}
      * lacked, and gives other members' devices those that they have asked for. It does nothing for one who is not a member.
      */
     public void tend() {
@@ -184,7 +184,7 @@ public final class ClosedSpace {
             return;
         }
         Secrecy found = secrecy();
-        Secrecy secrecy = found.keyEpoch() == Post.NONE ? found : withSoundKeys();
+        Secrecy secrecy = found.keyEpoch() == Post.NONE ? found : withSoundKeys(false);
         Map<Holder, Set<Long>> open = openAsks(secrecy);
         ask(secrecy, open.getOrDefault(own, Set.of()));
         open.forEach((asker, epochs) -> {
@@ -221,12 +221,13 @@ public final class ClosedSpace {
                         .thenApply(found -> found.value().flatMap(Space::secrecy).map(_ -> space).stream()));
     }
 
-    private Secrecy withSoundKeys() {
+    private Secrecy withSoundKeys(boolean checksEveryMember) {
         var posted = new ArrayList<Long>();
         for (int tries = 0; ; tries++) {
             Space space = space();
             Secrecy secrecy = space.secrecy().orElseThrow();
-            var renewal = new Renewal(view, log.withoutTheUnavailable(), envelopes, own.account(), key);
+            var renewal =
+                    new Renewal(view, log.withoutTheUnavailable(), envelopes, own.account(), key, checksEveryMember);
             if (renewal.isSound(space, secrecy.keyEpoch())) {
                 return secrecy;
             }

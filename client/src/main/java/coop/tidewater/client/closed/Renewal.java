@@ -23,10 +23,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Judges a space's key epoch, and makes the notes for the next. */
-record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, SigningKey key) {
-    /** In a space up to this size, whoever posts checks every member's keys. In a larger one, each member checks their own. */
-    private static final int SMALL_SPACE_MEMBERS = 32;
+/**
+ * Judges a space's key epoch, and makes the notes for the next.
+ *
+ * @param checksEveryMember as whoever seals must. A visitor checks only their own keys, or each would read every card
+ */
+record Renewal(
+        SpaceView view, KeyLog log, Envelopes envelopes, long account, SigningKey key, boolean checksEveryMember) {
     /** A smaller group is made anew, with its neighbours if they are too. */
     private static final int MIN_KEPT_DEVICES = 64;
     /** An account's devices stay together, so a group needs room for one more account. */
@@ -40,15 +43,19 @@ record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, Si
                 || !envelopes.isSignedFor(epoch, space.secrecy().orElseThrow().turn() - 1)) {
             return false;
         }
-        List<Long> checked = checkedIn(space);
+        if (checksEveryMember) {
+            log.fetch(epoch.groups().stream().map(GroupRef::post).toList());
+        }
+        Set<Long> checked = checksEveryMember ? Set.copyOf(view.members()) : Set.of(account);
         List<Holder> holders = view.holdersOf(checked);
-        List<Device> devices = holders.stream().map(Holder::device).toList();
+        Map<Long, Set<Device>> devices = byAccount(holders);
         return (holders.contains(epoch.maker())
                         || view.membersAmong(List.of(epoch.maker().account())).contains(epoch.maker()))
                 && epoch.groups().stream()
                         .map(GroupRef::maker)
                         .filter(maker -> checked.contains(maker.account()))
-                        .allMatch(devices::contains)
+                        .allMatch(maker ->
+                                devices.getOrDefault(maker.account(), Set.of()).contains(maker))
                 && checked.stream()
                         .allMatch(member -> log.groupOf(number, member)
                                 .filter(group -> agrees(group, member, devices))
@@ -70,7 +77,9 @@ record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, Si
                 .map(GroupRef::post)
                 .toList();
         Map<Long, Group> groups = stillSound(
-                Stream.concat(posted.reversed().stream(), earlier.stream()).toList(), members, checkedIn(space));
+                Stream.concat(posted.reversed().stream(), earlier.stream()).toList(),
+                members,
+                checksEveryMember ? Set.copyOf(members) : Set.of(account));
         List<List<Holder>> lacking = divide(members, groups.values());
         if (groups.size() + lacking.size() > KeyEpoch.MAX_GROUPS) {
             groups.clear();
@@ -91,7 +100,7 @@ record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, Si
     }
 
     /** A group's secret is known to its devices and to its maker. So it may be kept while all of those are members, whoever made it. */
-    private Map<Long, Group> stillSound(List<Long> posts, List<Long> members, List<Long> checked) {
+    private Map<Long, Group> stillSound(List<Long> posts, List<Long> members, Set<Long> checked) {
         log.fetch(posts);
         var large = new LinkedHashMap<Long, Group>();
         posts.forEach(post -> log.group(post)
@@ -99,9 +108,7 @@ record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, Si
                 .ifPresent(group -> large.put(post, group)));
         List<Holder> makers = view.membersAmong(
                 large.values().stream().map(group -> group.maker().account()).toList());
-        List<Device> devices = view.holdersOf(large.isEmpty() ? List.of() : checked).stream()
-                .map(Holder::device)
-                .toList();
+        Map<Long, Set<Device>> devices = byAccount(view.holdersOf(large.isEmpty() ? List.of() : checked));
         var covered = new HashSet<Long>();
         var sound = new HashMap<Long, Group>();
         large.forEach((post, group) -> {
@@ -152,18 +159,16 @@ record Renewal(SpaceView view, KeyLog log, Envelopes envelopes, long account, Si
         return groups;
     }
 
-    private List<Long> checkedIn(Space space) {
-        return space.members() <= SMALL_SPACE_MEMBERS ? view.members() : List.of(account);
+    private static Map<Long, Set<Device>> byAccount(List<Holder> holders) {
+        return holders.stream().map(Holder::device).collect(Collectors.groupingBy(Device::account, Collectors.toSet()));
     }
 
     /** An account keeps no key while it is being recovered. It is listed with the maker's, so that it can ask for the secret afterwards. */
-    private static boolean agrees(Group group, long member, List<Device> proved) {
-        Set<Device> kept = devicesOf(member, proved);
-        return devicesOf(member, group.devices())
-                .equals(kept.isEmpty() ? Set.of(new Holder(member, group.maker().key()).device()) : kept);
-    }
-
-    private static Set<Device> devicesOf(long member, List<Device> devices) {
-        return devices.stream().filter(device -> device.account() == member).collect(Collectors.toSet());
+    private static boolean agrees(Group group, long member, Map<Long, Set<Device>> proved) {
+        return group.devices().stream()
+                .filter(device -> device.account() == member)
+                .collect(Collectors.toSet())
+                .equals(proved.getOrDefault(
+                        member, Set.of(new Holder(member, group.maker().key()).device())));
     }
 }
