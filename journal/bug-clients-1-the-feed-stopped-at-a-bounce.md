@@ -7,3 +7,4 @@
 **Fix.** It has that case now. Each action of the shared vectors also says whose feeds have it, done and refused, and both libraries are held to that. This at once showed the cause of [clients2-6](bug-clients2-6-a-closed-spaces-feed-hung.md).
 
 **Tests.** "a filtered feed takes what a node sends", and `SharedVectorsTest.whomAnActionConcerns`.
+The tester's script passes, with and without its trigger.

@@ -7,3 +7,4 @@
 **Fix.** TypeScript writes `(sealed)` too.
 
 **Test.** "a statement's files spell a reference that does not open as the command does".
+The tester's script passes, with and without its trigger.

@@ -8,3 +8,4 @@
 The tester proposed to go round only if the named action had paid this very request. That would leave a weekly request with a name unpayable, since the ledger pays a name once.
 
 **Test.** `SecondDeviceTest`, with and without a name. The page had the [same mistake](bug-page-1-a-request-named-like-an-invoice.md) in another place.
+The tester's script passes, with and without its trigger.

@@ -9,3 +9,4 @@
 **Cost.** One more read for each of the account's own payments. A line does not say what kind of action made it.
 
 **Tests.** `SavedFilesTest.anExportHasARecordThatWasPaidFor`, and the browser test of records.
+The tester's script passes, with and without its trigger.

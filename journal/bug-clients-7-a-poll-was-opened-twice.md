@@ -7,3 +7,4 @@
 **Fix.** It first brings each pending poll with that question to its end, and then looks at the ledger. Handing the pending operation to the outbox was tried first, and dropped: had that action expired, it would have been signed anew with its old quorum and roll, whatever was typed now.
 
 **Test.** `PollCommandsTest.aRepeatFinishesThePollThatWasLeftPending`.
+The tester's script passes, with and without its trigger.

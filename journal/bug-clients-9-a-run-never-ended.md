@@ -7,3 +7,4 @@
 **Fix.** That list is gone. A refusal stands unless the run has moved on since the batches were chosen.
 
 **Tests.** `RefusedRunTest`, and "a run ends when the ledger refuses its batch".
+The tester's script passes, with and without its trigger.

@@ -6,3 +6,4 @@
 `commons verify` compares a file with what its proof gives, so it respells the times of a file that version 2 saved.
 
 **Tests.** `SavedFilesTest.anOfxFileHasWholeHoursAndAnOlderOneStillVerifies`, and "a statement's files have the device's days".
+The tester's script passes, with and without its trigger.
