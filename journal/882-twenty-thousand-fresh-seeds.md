@@ -1,6 +1,6 @@
 # 882: Twenty thousand fresh seeds
 
-**Open.** At `d7f7c67d`, the seeds from 3000001 to 3020000 were simulated, at about one processor-second each. **Fourteen failed.** No seed lost a receipt or forked the order.
+At `d7f7c67d`, the seeds from 3000001 to 3020000 were simulated, at about one processor-second each. **Fourteen failed.** No seed lost a receipt or forked the order.
 
     ./commons sim --first-seed SEED --seeds 1 --verbose
 
@@ -17,4 +17,4 @@ None of these eight is explained. A seed's run changes with the code, so a pass 
 Six more are reported as an action that was refused as already used and never ordered: 3001066, 3005758, 3007209, 3008498, 3014808 and 3016961. In the first, second and fourth, the answer was right: a post had used that number.
 The simulator's hoards sign their filler for an account that should not exist, and by all appearances it was a probe's. The other three were not examined.
 
-`OpenSeedsTest` expects four of the seeds to fail.
+They were explained later: the stall in [review-1](bug-review-1-a-decoy-starves-pulls.md), the motions and history in [k-44](bug-k-44-seeds-whose-history-stood-still.md), and the used numbers in [k-103](bug-k-103-a-hoard-signs-for-a-probe.md).

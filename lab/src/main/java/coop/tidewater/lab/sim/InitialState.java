@@ -14,7 +14,6 @@ import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
@@ -59,7 +58,7 @@ record InitialState(
     static InitialState of(Plan plan, Cast cast) {
         var roster = new Roster(
                 0,
-                Version.oldest(),
+                plan.membership().foundingVersion(),
                 IntStream.range(0, plan.membership().founders())
                         .mapToObj(StandInSigner::seatOf)
                         .toList());

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,6 +24,11 @@ record Membership(int founders, Genesis.Discipline discipline, List<Motion> moti
     }
 
     record Motion(long micros, Kind kind, int node) {}
+
+    /** The newest, as for a real network, unless this one is to be upgraded. */
+    int foundingVersion() {
+        return motions.stream().anyMatch(motion -> motion.kind() == Kind.UPGRADE) ? Version.oldest() : Version.newest();
+    }
 
     Membership with(List<Motion> more) {
         return new Membership(

@@ -20,9 +20,10 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
-/** Items that this node carries once, in its next event, with no further duty: peers' batches, and proofs of forks. */
+/** Items that this node carries once, in its next event, with no further duty: its own holds and proofs of forks, and then peers' batches. */
 public final class ForwardedActions {
     private final Peers peers;
     private final Effects effects;
@@ -30,6 +31,7 @@ public final class ForwardedActions {
     private final Counters counters;
     private final Uplink uplink;
     private final SeenCache seen;
+    private final LinkedHashSet<Item> own = new LinkedHashSet<>();
     private final LinkedHashSet<Item> items = new LinkedHashSet<>();
 
     /** Those of them that need no carrying if another node's event has them first. */
@@ -126,7 +128,11 @@ public final class ForwardedActions {
         }
     }
 
-    public void add(Item item) {
+    public void addOwn(Item item) {
+        sizeBytes += own.add(item) ? item.encodedBytes() : 0;
+    }
+
+    private void add(Item item) {
         dispensable.remove(item);
         sizeBytes += items.add(item) ? item.encodedBytes() : 0;
     }
@@ -134,10 +140,10 @@ public final class ForwardedActions {
     /** Moves items until they reach {@code enoughBytes}, but never more than {@code maxBytes}. Returns their size. */
     long unload(Set<Item> payload, long enoughBytes, long maxBytes) {
         long bytes = 0;
-        while (!items.isEmpty()
+        while (!inTurn().isEmpty()
                 && bytes < enoughBytes
-                && bytes + items.getFirst().encodedBytes() <= maxBytes) {
-            Item next = items.removeFirst();
+                && bytes + inTurn().getFirst().encodedBytes() <= maxBytes) {
+            Item next = inTurn().removeFirst();
             sizeBytes -= next.encodedBytes();
             if (dispensable.remove(next) && seen.contain(next)) {
                 counters.add(Mark.ITEMS_MERGED);
@@ -147,5 +153,9 @@ public final class ForwardedActions {
             }
         }
         return bytes;
+    }
+
+    private SequencedSet<Item> inTurn() {
+        return own.isEmpty() ? items : own;
     }
 }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MempoolTest {
@@ -47,6 +48,18 @@ class MempoolTest {
             assertThat(payload).hasSize(insists ? 1 : 0);
             assertThat(forwarded.sizeBytes()).isZero();
         }
+    }
+
+    /** History is not sealed until they are ordered. */
+    @Test
+    void itsOwnHoldsDoNotWaitBehindPeersBatches() {
+        Mempool mempool = newMempool();
+        List<Item> batch = IntStream.range(2, 1_000).mapToObj(MempoolTest::item).toList();
+        mempool.forwarded().screened(new Message.ForwardBatch(0, batch, true), batch);
+        mempool.forwarded().addOwn(item(0));
+        mempool.forwarded().addOwn(item(1));
+
+        assertThat(mempool.take(Item.MAX_BYTES).items()).startsWith(item(0), item(1), item(2));
     }
 
     private static Item item(int number) {
