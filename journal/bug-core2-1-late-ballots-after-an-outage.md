@@ -7,8 +7,11 @@
 **Fix.** An event carries nothing if its sources are over 2 s older than those of the node's last three events were (`Backdating`). Ages are compared with each other, and not with a fixed limit, since a node whose clock is fast would otherwise never carry anything.
 The rule for a block's time is unchanged, so this needs no new version.
 
-**Test.** `BackdatingTest.afterAnOutage` fails without it. `aNodeWhoseClockIsFastStillCarries` holds the other side.
+**That was not enough,** as a tester of the fix showed. A node that had just started took an age of zero for usual, so with a slow clock it carried at once. Its first six events are now empty.
+Three were too few: a dead node's old clock counts for four rounds, and with the slow one it made the median. Ages are also taken by the steady clock, which cannot be set back.
 
-**Cost.** After a stall, a node's first one to three events are empty.
+**Test.** `BackdatingTest.afterAnOutage` and `evenIfAllRestartAndOneHasASlowClock` fail without their fixes. `aNodeWhoseClockIsFastStillCarries` holds the other side.
 
-**Left.** A Byzantine node can still put a late action into the round that stalled.
+**Cost.** A node's first six events after a start are empty, and one to three after a stall.
+
+**Left.** A Byzantine node can still put a late action into the round that stalled. So can a node that ran through the stall, if those that stay down and those with slow clocks are together half of the roster.

@@ -66,6 +66,7 @@ final class Epochs {
         // The ended epoch's proofs of forks may not have been ordered.
         epoch.forks.inheritFrom(ended.forks);
         epoch.vouching.inheritFrom(ended.vouching);
+        epoch.backdating.inheritFrom(ended.backdating);
         early.handOver(epoch::receive);
         return epoch;
     }

@@ -22,6 +22,7 @@ class BackdatingTest {
 
     private final Map<Item, Long> firstCarriedMillis = new HashMap<>();
     private final int[] carriedItems = new int[NODES];
+    private final long[] slowMillis = new long[NODES];
     private long worstMillis;
 
     /** The survivors have made their events of the open round before the stall. The node that ends it has members waiting. */
@@ -31,6 +32,22 @@ class BackdatingTest {
         Result result = watched(new Script(NODES, seed), 35)
                 .during(5, 25, new SimFault.Crash(List.of(2), false))
                 .during(5, 30, new SimFault.Crash(List.of(3), false))
+                .run(35);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(worstMillis).isLessThan(2L * Tuning.STUCK_MILLIS);
+    }
+
+    /** By its clock, the round that stalled is new. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void evenIfAllRestartAndOneHasASlowClock(long seed) {
+        slowMillis[2] = 60_000;
+        Result result = watched(new Script(NODES, seed), 35)
+                .during(5, 25, new SimFault.Crash(List.of(2), false))
+                .during(5, 30, new SimFault.Crash(List.of(3), false))
+                .during(7, 26, new SimFault.Crash(List.of(0, 1), false))
+                .during(0, 35, new SimFault.WrongClock(List.of(2), -slowMillis[2]))
                 .run(35);
 
         assertThat(result.violations()).isEmpty();
@@ -54,7 +71,8 @@ class BackdatingTest {
                         carriedItems[event.creator()] += event.payload().count();
                         event.payload()
                                 .items()
-                                .forEach(item -> firstCarriedMillis.putIfAbsent(item, event.timeMillis()));
+                                .forEach(item -> firstCarriedMillis.putIfAbsent(
+                                        item, event.timeMillis() + slowMillis[event.creator()]));
                     }
                 }))
                 .during(seconds, seconds, new Moment(this::readBlocks));
