@@ -1,0 +1,186 @@
+package coop.tidewater.ledger;
+
+import static coop.tidewater.ledger.DebtDeeds.BOOKKEEPER;
+import static coop.tidewater.ledger.DebtDeeds.EMPLOYER;
+import static coop.tidewater.ledger.DebtDeeds.PEOPLE;
+import static coop.tidewater.ledger.DebtDeeds.TREASURY;
+import static coop.tidewater.ledger.DebtDeeds.TRUSTEES;
+
+import coop.tidewater.ledger.Townsfolk.Deed;
+import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.state.Change;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
+
+/** Some years of a seeded town, in which the ledger and the {@link DebtModel} see the same actions. */
+final class DebtLife {
+    private static final long CROWDER = 7;
+    private static final int CROWD = 1_500;
+    private static final long WEALTH = 1_000_000;
+    /** A month lapses after ten years, which the model leaves out. */
+    private static final long END_MILLIS = Duration.ofDays(9 * 365).toMillis();
+
+    private final Town town;
+    private final Ledger ledger;
+    private final Townsfolk folk;
+    private final DebtModel model = new DebtModel();
+    private final DebtDeeds deeds;
+    private final DebtJudge judge;
+    private final Consumer<String> seen;
+
+    /** @param seen is told what kinds of things happen */
+    DebtLife(long seed, int version, Consumer<String> seen) {
+        this.town = Town.inVersion(version);
+        this.ledger = town.open();
+        this.folk = new Townsfolk(new Random(new Random(seed).nextLong()), town, ledger);
+        this.deeds = new DebtDeeds(folk, model);
+        this.judge = new DebtJudge(ledger, folk, model, seen);
+        this.seen = seen;
+        found();
+    }
+
+    private void found() {
+        town.pass(Duration.ofDays(folk.random.nextInt(1, 365)).toMillis());
+        enact(new Change.Issue(EMPLOYER, WEALTH));
+        model.credit(EMPLOYER, WEALTH);
+        List<Board.Trustee> trustees = TRUSTEES.stream()
+                .map(one -> new Board.Trustee(one, deeds.keyOf(one)))
+                .toList();
+        var guardians = new Motion.Appoint(Board.ofGuardians(trustees, 2, Duration.ofDays(3)));
+        order(List.of(
+                DebtDeeds.vote(1, guardians),
+                DebtDeeds.vote(2, guardians),
+                DebtDeeds.vote(TREASURY, new Motion.Appoint(Board.ofOfficers(trustees, 2)))));
+        var allowance = new Mandate.Allowance(deeds.keyOf(BOOKKEEPER), "books", BOOKKEEPER, WEALTH, 0, 0);
+        order(folk.asTrustees(TREASURY, new Operation.Vote(TREASURY, new Motion.Grant(allowance))));
+        model.passTo(town.nowMillis());
+    }
+
+    void upgrade() {
+        judge.lastMonthOfVersion2 = ModelTab.lastOpenMonth(town.nowMillis());
+        enact(new Change.Upgrade(Version.THIRD, 0));
+    }
+
+    void step() {
+        if (folk.oneIn(12)) {
+            order(deeds.ofKeys());
+        } else if (folk.oneIn(150)) {
+            changeQuotas();
+        } else if (folk.oneIn(300)) {
+            order(deeds.spree());
+        } else if (folk.oneIn(1_000)) {
+            crowd();
+        } else {
+            calmStep();
+        }
+    }
+
+    /** Only money and time. */
+    void calmStep() {
+        if (folk.oneIn(6)) {
+            passTime();
+        } else {
+            order(deeds.ofMoney());
+        }
+    }
+
+    private void changeQuotas() {
+        judge.areQuotasFull = !judge.areQuotasFull;
+        if (judge.areQuotasFull) {
+            judge.haveQuotasBeenFull = true;
+            PEOPLE.stream()
+                    .filter(_ -> !folk.oneIn(3))
+                    .forEach(one -> order(Stream.generate(() -> new Deed(one, new Operation.CreateSpace("", true)))
+                            .limit(Math.ceilDiv(Prices.SHARE_BYTES, Prices.SPACE_BYTES))
+                            .toList()));
+        }
+        enact(new Change.SetBudget(Town.COOP, judge.areQuotasFull ? Budget.BASE.withMemoryBytes(0) : Budget.BASE));
+    }
+
+    /** A deed comes after more requests than fit in a block. What of it is left out is sent again. */
+    private void crowd() {
+        List<Action> own = signed(deeds.ofMoney());
+        var all = new ArrayList<>(signed(IntStream.range(0, CROWD)
+                .mapToObj(_ -> new Deed(CROWDER, new Operation.PayRequest(EMPLOYER, 1, "crowd", 0)))
+                .toList()));
+        all.addAll(own);
+        Receipts receipts = block(all);
+        if (receipts.size() < all.size()) {
+            seen.accept("a crowded block");
+        }
+        block(own);
+    }
+
+    private void passTime() {
+        long now = town.nowMillis();
+        long nextMonthMillis = Months.named(ModelTab.lastOpenMonth(now) + 1)
+                .atDay(1)
+                .atStartOfDay()
+                .toInstant(ZoneOffset.UTC)
+                .toEpochMilli();
+        Duration span = switch (folk.random.nextInt(16)) {
+            case 0 -> Duration.ofDays(folk.oneOf(List.of(200, 399, 400, 401)));
+            case 1, 2, 3 -> Duration.ofDays(folk.random.nextInt(20, 100));
+            case 4, 5, 6, 7 ->
+                Duration.ofMillis(nextMonthMillis - now)
+                        .plusHours(folk.oneOf(List.of(-14, 0, 12)))
+                        .minusMillis(folk.random.nextInt(2));
+            default -> Duration.ofHours(folk.random.nextInt(1, 100));
+        };
+        if (now + span.toMillis() > END_MILLIS) {
+            return;
+        }
+        List<Access> before = PEOPLE.stream().map(folk::access).toList();
+        town.pass(span.toMillis());
+        model.passTo(town.nowMillis());
+        for (long one : PEOPLE) {
+            Access access = before.get(PEOPLE.indexOf(one));
+            access.pending()
+                    .ifPresent(change ->
+                            judge.carryIfDue(one, access.pendingMotion().orElseThrow(), change.dueMillis()));
+        }
+    }
+
+    private void enact(Change change) {
+        judge.note(change.getClass().getSimpleName() + (judge.areQuotasFull ? ", with full quotas" : ""));
+        Assertions.assertThat(town.vote(ledger, change)).isEqualTo(Verdict.DONE);
+    }
+
+    private void order(List<Deed> some) {
+        block(signed(some));
+    }
+
+    private List<Action> signed(List<Deed> some) {
+        return some.stream()
+                .map(deed -> town.unsigned(
+                        deed.signer(),
+                        deeds.keyOf(deed.signer()),
+                        town.nextNumber(deed.signer()),
+                        Action.NO_EXPIRY,
+                        deed.operation()))
+                .toList();
+    }
+
+    private Receipts block(List<Action> actions) {
+        Receipts receipts = ledger.certify(Town.certified(town.applyUnchecked(ledger, actions)));
+        judge.check(actions, receipts);
+        return receipts;
+    }
+}

@@ -1,0 +1,376 @@
+package coop.tidewater.ledger;
+
+import static coop.tidewater.ledger.ModelAnswer.CHANGES_NOTHING;
+import static coop.tidewater.ledger.ModelAnswer.REFUSED;
+import static coop.tidewater.ledger.ModelAnswer.done;
+import static coop.tidewater.ledger.ModelAnswer.only;
+
+import coop.tidewater.ledger.ModelTab.Debt;
+import coop.tidewater.ledger.ModelTab.Rent;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim.Consent;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What people owe each other, and what each way of paying must do about it. It follows docs/MEMBERS.md and docs/PROTOCOL.md, and shares
+ * no code with the rules. Change it only to follow those pages.
+ */
+final class DebtModel {
+    private static final int REMEMBERED_REQUESTS = 32;
+    private static final int MAX_MANDATES = 16;
+    private static final int MAX_SETTLED_RENTS = 24;
+
+    private record Between(long debtor, long creditor, String name) {}
+
+    private record Request(ModelTab tab, long amount) {}
+
+    private record Run(long payer, String name) {}
+
+    private final Map<Between, ModelTab> tabs = new LinkedHashMap<>();
+    private final Map<Long, Long> balances = new HashMap<>();
+    /** With the time at which each was made. */
+    private final Map<Request, Long> paidRequests = new HashMap<>();
+
+    /** With the times at which they were paid. */
+    private final Map<Request, Set<Long>> paidRows = new HashMap<>();
+
+    private final Map<Run, List<Operation.Transfer>> runs = new HashMap<>();
+    private long nowMillis;
+
+    ModelTab tab(long debtor, long creditor, String name) {
+        return tabs.computeIfAbsent(
+                new Between(debtor, creditor, fold(name)), key -> new ModelTab(debtor, creditor, key.name));
+    }
+
+    Stream<ModelTab> tabs() {
+        return tabs.values().stream();
+    }
+
+    Stream<ModelTab> rentsOf(long payer) {
+        return tabs().filter(tab -> tab.debtor == payer && tab.rent != null);
+    }
+
+    Optional<ModelTab> rentOf(long payer, String name) {
+        return rentsOf(payer).filter(tab -> tab.name.equals(fold(name))).findAny();
+    }
+
+    long balance(long account) {
+        return balances.getOrDefault(account, Town.BALANCE);
+    }
+
+    void credit(long account, long amount) {
+        balances.put(account, balance(account) + amount);
+    }
+
+    void passTo(long millis) {
+        nowMillis = millis;
+        tabs().toList().forEach(tab -> tab.passTo(millis, reverseOf(tab)));
+    }
+
+    ModelAnswer transfer(long payer, Operation.Transfer transfer) {
+        return payByName(tab(payer, transfer.recipient(), transfer.reference()), transfer.amount(), false);
+    }
+
+    ModelAnswer sealed(long payer, SealedTransfer transfer) {
+        List<ModelTab> between = tabs().filter(tab -> tab.debtor == payer && tab.creditor == transfer.recipient())
+                .toList();
+        long claims = between.stream()
+                .mapToLong(
+                        tab -> tab.payable(true).size() + tab.invoiceAndRefund().count())
+                .sum();
+        return between.stream()
+                        .allMatch(
+                                tab -> isOrdinary(tab) || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
+                ? pay(payer, transfer.recipient(), transfer.amount(), List.of())
+                        .or(Verdict.UNSEEN_NAME, claims > SealedTransfer.MAX_NAMES)
+                : REFUSED;
+    }
+
+    ModelAnswer request(long payer, Operation.PayRequest request) {
+        ModelTab tab = tab(payer, request.recipient(), request.reference());
+        Optional<ClaimCode> code = ClaimCode.in(request.madeSecond());
+        ModelAnswer first = code.map(link -> payByLink(payer, request, link))
+                .orElseGet(() -> payByName(tab, request.amount(), false));
+        if (code.isPresent()) {
+            return first;
+        }
+        var terms = new Request(tab, request.amount());
+        ModelAnswer answer = first.then(() -> paidRequests.put(terms, request.madeSecond()));
+        if (timesOf(terms).findAny().isPresent()) {
+            boolean mayPassForNew =
+                    mayHaveForgotten(payer) && timesOf(terms).allMatch(time -> time < request.madeSecond());
+            ModelAnswer repeat = repeat(terms, request.madeSecond());
+            answer = mayPassForNew ? answer.or(repeat) : repeat;
+        }
+        return answer.or(
+                Verdict.REQUEST_TOO_OLD, mayHaveForgotten(payer) || runs.containsKey(new Run(payer, tab.name)));
+    }
+
+    private Stream<Long> timesOf(Request terms) {
+        return Stream.concat(
+                Stream.ofNullable(paidRequests.get(terms)), paidRows.getOrDefault(terms, Set.of()).stream());
+    }
+
+    private ModelAnswer repeat(Request terms, long madeSecond) {
+        List<Debt> owed = terms.tab.payable(false);
+        boolean isTheSame = madeSecond != 0 && timesOf(terms).anyMatch(time -> time == madeSecond);
+        return REFUSED.or(Verdict.ALREADY_PAID, isTheSame || owed.isEmpty() || owed.getFirst().paid >= terms.amount);
+    }
+
+    private ModelAnswer payByLink(long payer, Operation.PayRequest request, ClaimCode code) {
+        ModelTab tab = tab(code.debtor(), request.recipient(), request.reference());
+        if (code.secret() == 0) {
+            return payer != tab.debtor || isOrdinary(tab) ? REFUSED : payByName(tab, request.amount(), false);
+        }
+        if (tab.invoice == null || tab.invoice.secret != code.secret()) {
+            return REFUSED;
+        }
+        return request.amount() > tab.invoice.left()
+                ? REFUSED.or(Verdict.ALREADY_PAID, tab.invoice.isSettled())
+                : pay(payer, tab.creditor, request.amount(), List.of(tab.invoice));
+    }
+
+    /** Of the batch as a whole. If it is done, ask about each {@link #row}. */
+    ModelAnswer batch(long payer, Operation.PayBatch batch) {
+        var run = new Run(payer, fold(batch.run().name()));
+        ModelAnswer answer = runs.containsKey(run)
+                ? only(runs.get(run).equals(batch.rows()) ? Verdict.ALREADY_PAID : Verdict.RUN_DIFFERS)
+                : done(() -> runs.put(run, batch.rows()))
+                        .or(Verdict.INSUFFICIENT_FUNDS, batch.credits().orElseThrow() > balance(payer));
+        return answer.or(Verdict.OVER_BUDGET, settledRents(payer) + batch.rows().size() > MAX_SETTLED_RENTS);
+    }
+
+    ModelAnswer row(long payer, String run, Operation.Transfer row) {
+        boolean isBare = row.reference().isEmpty();
+        ModelTab tab = tab(payer, row.recipient(), isBare ? run : row.reference());
+        var terms = new Request(tab, row.amount());
+        ModelAnswer answer = payByName(tab, row.amount(), isBare);
+        if (!isBare && isOrdinary(tab) && paidRequests.containsKey(terms)) {
+            answer = mayHaveForgotten(payer) ? answer.or(Verdict.ALREADY_PAID, true) : only(Verdict.ALREADY_PAID);
+        }
+        return isBare
+                ? answer
+                : answer.then(() ->
+                        paidRows.computeIfAbsent(terms, _ -> new HashSet<>()).add(nowMillis / 1000));
+    }
+
+    private boolean mayHaveForgotten(long payer) {
+        return Stream.concat(paidRequests.keySet().stream(), paidRows.keySet().stream())
+                        .filter(request -> request.tab.debtor == payer)
+                        .distinct()
+                        .count()
+                > REMEMBERED_REQUESTS;
+    }
+
+    private boolean isOrdinary(ModelTab tab) {
+        return tab.payable(false).isEmpty()
+                && refusalWithNothingOwed(tab, false).isEmpty();
+    }
+
+    private ModelAnswer payByName(ModelTab tab, long amount, boolean rentOnly) {
+        List<Debt> owed = tab.payable(rentOnly);
+        Optional<Verdict> refusal = owed.isEmpty()
+                ? refusalWithNothingOwed(tab, rentOnly)
+                : Optional.of(Verdict.BEYOND_CLAIM)
+                        .filter(_ ->
+                                amount > owed.stream().mapToLong(Debt::left).sum());
+        return refusal.map(ModelAnswer::only)
+                .orElseGet(() -> pay(tab.debtor, tab.creditor, amount, owed))
+                .or(Verdict.INSUFFICIENT_FUNDS, amount > balance(tab.debtor))
+                .or(Verdict.OVER_BUDGET, hasTooManyRents(tab));
+    }
+
+    private Optional<Verdict> refusalWithNothingOwed(ModelTab tab, boolean rentOnly) {
+        if ((!rentOnly && tab.rent == null && tab.invoiceAndRefund().anyMatch(Debt::isSettled))
+                || tab.isSettled(ModelTab.lastOpenMonth(nowMillis))) {
+            return Optional.of(Verdict.ALREADY_PAID);
+        }
+        if (tab.isSettled(ModelTab.firstOpenMonth(nowMillis))) {
+            return Optional.of(Verdict.CANNOT_TELL);
+        }
+        return tab.rent == null ? Optional.empty() : Optional.of(Verdict.NOT_DUE);
+    }
+
+    private ModelAnswer pay(long payer, long payee, long amount, List<Debt> debts) {
+        if (amount > balance(payer)) {
+            return only(Verdict.INSUFFICIENT_FUNDS);
+        }
+        return done(() -> {
+            credit(payer, -amount);
+            credit(payee, amount);
+            long rest = amount;
+            for (int i = 0; i < debts.size() && rest > 0; i++) {
+                Debt debt = debts.get(i);
+                long part = Math.min(rest, debt.left());
+                debt.paid += part;
+                debt.touch(nowMillis);
+                rest -= part;
+            }
+        });
+    }
+
+    ModelAnswer collect(long signer, Operation.Collect collect, boolean isPayerLocked) {
+        ModelTab tab = tab(collect.payer(), collect.recipient(), collect.name());
+        Debt month = tab.months.get(collect.month().orElseThrow());
+        if (isPayerLocked
+                || tab.rent == null
+                || tab.rent.isHeld()
+                || month == null
+                || month.left() != collect.amount()
+                || month.left() > tab.rent.amount) {
+            return REFUSED.or(Verdict.ALREADY_PAID, month != null && month.isSettled());
+        }
+        if (signer == tab.creditor && collect.amount() > balance(tab.debtor)) {
+            return only(Verdict.PAYER_SHORT)
+                    .then(() -> month.touch(nowMillis))
+                    .or(Verdict.OVER_BUDGET, hasTooManyRents(tab));
+        }
+        return pay(tab.debtor, tab.creditor, collect.amount(), List.of(month))
+                .or(Verdict.OVER_BUDGET, hasTooManyRents(tab));
+    }
+
+    private boolean hasTooManyRents(ModelTab tab) {
+        return !tab.months.isEmpty() && settledRents(tab.debtor) >= MAX_SETTLED_RENTS;
+    }
+
+    private long settledRents(long payer) {
+        long month = ModelTab.firstOpenMonth(nowMillis);
+        return tabs().filter(tab -> tab.debtor == payer && tab.hasSettledFrom(month))
+                .count();
+    }
+
+    ModelAnswer grant(long payer, Mandate.Monthly mandate) {
+        ModelTab tab = tab(payer, mandate.recipient(), mandate.name());
+        if (tab.rent != null && tab.rent.isHeld() && tab.rent.amount == mandate.amount()) {
+            return done(() -> {
+                tab.rent.key = mandate.key();
+                tab.rent.heldFrom = Rent.NOT_HELD;
+            });
+        }
+        if (rentOf(payer, mandate.name()).isPresent()) {
+            return CHANGES_NOTHING;
+        }
+        if (tab.hasSettledFrom(mandate.nextMonth())
+                || mandate.nextMonth() < ModelTab.firstOpenMonth(nowMillis)
+                || rentsOf(payer).count() == MAX_MANDATES) {
+            return REFUSED.or(Verdict.ALREADY_PAID, tab.hasSettledFrom(mandate.nextMonth()));
+        }
+        return done(() -> {
+            tab.rent = new Rent(mandate.key(), mandate.amount(), mandate.nextMonth());
+            tab.passTo(nowMillis, reverseOf(tab));
+        });
+    }
+
+    ModelAnswer cancel(long payer, String name) {
+        return rentOf(payer, name)
+                .map(tab -> done(() -> tab.endRent(nowMillis)))
+                .orElse(CHANGES_NOTHING);
+    }
+
+    /** Holds the rents that other keys set up. */
+    void keepOnly(long account, List<PublicKey> keys, long sinceMillis) {
+        rentsOf(account)
+                .filter(tab -> !tab.rent.isHeld() && !keys.contains(tab.rent.key))
+                .forEach(tab -> tab.rent.heldFrom = ModelTab.firstOpenMonth(sinceMillis));
+    }
+
+    /** @param secret that of the link, if it makes an invoice */
+    ModelAnswer change(long account, ClaimChange change, int secret) {
+        ModelTab asCreditor = tab(change.party(), account, change.name());
+        ModelTab asDebtor = reverseOf(asCreditor);
+        return switch (change.deed()) {
+            case BILL -> bill(asCreditor, change.amount(), secret);
+            case ACCEPT -> consent(asDebtor.invoice, change.amount(), Consent.ACCEPTED);
+            case DECLINE -> consent(asDebtor.invoice, change.amount(), Consent.DECLINED);
+            case FORGIVE -> forgive(asCreditor, change.key(), change.amount());
+            case REFUND -> refund(asDebtor, asCreditor.invoice, change.amount());
+        };
+    }
+
+    private ModelAnswer bill(ModelTab tab, long amount, int secret) {
+        if (tab.invoice != null || reverseOf(tab).refund != null) {
+            return REFUSED;
+        }
+        return done(() -> {
+            tab.invoice = new Debt(amount);
+            tab.invoice.consent = Consent.OFFERED;
+            tab.invoice.secret = secret;
+        });
+    }
+
+    private ModelAnswer consent(Debt invoice, long amount, Consent given) {
+        if (invoice != null && invoice.consent == given) {
+            return CHANGES_NOTHING.or(Verdict.ALREADY_PAID, invoice.isSettled());
+        }
+        if (invoice == null || invoice.amount != amount || invoice.consent != Consent.OFFERED || !invoice.isOpen()) {
+            return REFUSED.or(Verdict.ALREADY_PAID, invoice != null && invoice.isSettled());
+        }
+        return done(() -> {
+            invoice.consent = given;
+            invoice.touch(nowMillis);
+        });
+    }
+
+    private ModelAnswer forgive(ModelTab tab, ClaimKey key, long inAll) {
+        Debt debt = key.isOfRent()
+                ? tab.months.get(key.month())
+                : key.slot() == ClaimKey.INVOICE ? tab.invoice : tab.refund;
+        if (debt == null) {
+            return REFUSED;
+        }
+        if (inAll <= debt.forgiven) {
+            return CHANGES_NOTHING.or(Verdict.ALREADY_PAID, debt.isSettled());
+        }
+        boolean isNotYetOwed = key.isOfRent()
+                && tab.rent != null
+                && key.month() >= tab.rent.heldFrom
+                && !tab.outlastsItsMandate(key.month());
+        if (isNotYetOwed || inAll > debt.amount - debt.paid || !debt.isOpen()) {
+            return REFUSED.or(Verdict.ALREADY_PAID, debt.isSettled());
+        }
+        return done(() -> {
+                    debt.forgiven = inAll;
+                    debt.touch(nowMillis);
+                })
+                .or(Verdict.OVER_BUDGET, hasTooManyRents(tab));
+    }
+
+    private ModelAnswer refund(ModelTab tab, Debt invoice, long inAll) {
+        if (tab.refund != null && inAll <= tab.refund.amount) {
+            return CHANGES_NOTHING;
+        }
+        if (invoice == null || inAll > invoice.paid) {
+            return REFUSED;
+        }
+        return done(() -> {
+            if (tab.refund == null) {
+                tab.refund = new Debt(inAll);
+            }
+            tab.refund.amount = inAll;
+        });
+    }
+
+    private ModelTab reverseOf(ModelTab tab) {
+        return tab(tab.creditor, tab.debtor, tab.name);
+    }
+
+    /** Enough for the names that the test uses. */
+    private static String fold(String name) {
+        return name.toLowerCase(Locale.ROOT).replace(" ", "");
+    }
+}

@@ -1,0 +1,173 @@
+package coop.tidewater.ledger;
+
+import coop.tidewater.protocol.claim.Claim.Consent;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** All that one account owes another under one name, as docs/MEMBERS.md tells it. It has no quota, and keeps every month. */
+final class ModelTab {
+    private static final int REMEMBERED_DAYS = 400;
+
+    /** An invoice, a refund or a month of rent. */
+    static final class Debt {
+        long amount;
+        long paid;
+        long forgiven;
+        long lastChangeDay;
+        Consent consent = Consent.ACCEPTED;
+        /** Of a month: it stays owed if its mandate ends. */
+        boolean isFirm;
+        /** Of an invoice's link. */
+        int secret;
+
+        Debt(long amount) {
+            this.amount = amount;
+        }
+
+        long left() {
+            return consent == Consent.DECLINED ? 0 : amount - paid - forgiven;
+        }
+
+        boolean isOpen() {
+            return left() > 0;
+        }
+
+        boolean isSettled() {
+            return paid + forgiven == amount;
+        }
+
+        void touch(long nowMillis) {
+            isFirm = true;
+            lastChangeDay = Duration.ofMillis(nowMillis).toDays();
+        }
+
+        private boolean isForgottenAt(long nowMillis) {
+            return !isOpen() && Duration.ofMillis(nowMillis).toDays() - lastChangeDay > REMEMBERED_DAYS;
+        }
+
+        @Override
+        public String toString() {
+            return "%d-%d-%d%s".formatted(amount, paid, forgiven, consent == Consent.ACCEPTED ? "" : " " + consent);
+        }
+    }
+
+    /** A monthly mandate. */
+    static final class Rent {
+        static final long NOT_HELD = Long.MAX_VALUE;
+
+        final long amount;
+        final long firstMonth;
+        PublicKey key;
+        /** The first month that was not over when it was held. */
+        long heldFrom = NOT_HELD;
+
+        Rent(PublicKey key, long amount, long firstMonth) {
+            this.key = key;
+            this.amount = amount;
+            this.firstMonth = firstMonth;
+        }
+
+        boolean isHeld() {
+            return heldFrom != NOT_HELD;
+        }
+
+        @Override
+        public String toString() {
+            return amount + " from " + firstMonth + (isHeld() ? ", held from " + heldFrom : "");
+        }
+    }
+
+    final long debtor;
+    final long creditor;
+    final String name;
+    final TreeMap<Long, Debt> months = new TreeMap<>();
+    // Each of these is null while there is none.
+    Rent rent;
+    Debt invoice;
+    Debt refund;
+
+    ModelTab(long debtor, long creditor, String name) {
+        this.debtor = debtor;
+        this.creditor = creditor;
+        this.name = name;
+    }
+
+    /** The oldest month that has not ended everywhere. */
+    static long firstOpenMonth(long millis) {
+        return monthAt(millis, -12);
+    }
+
+    /** The newest month that has begun anywhere. */
+    static long lastOpenMonth(long millis) {
+        return monthAt(millis, 14);
+    }
+
+    private static long monthAt(long millis, int offsetHours) {
+        var time = Instant.ofEpochMilli(millis).atOffset(ZoneOffset.ofHours(offsetHours));
+        return 12L * (time.getYear() - 1970) + time.getMonthValue() - 1;
+    }
+
+    /** @param reverse what the creditor owes the debtor under this name */
+    void passTo(long nowMillis, ModelTab reverse) {
+        if (rent != null) {
+            for (long month = rent.firstMonth, last = lastOpenMonth(nowMillis); month <= last; month++) {
+                months.computeIfAbsent(month, _ -> new Debt(rent.amount));
+            }
+        }
+        if (invoice != null && invoice.isForgottenAt(nowMillis)) {
+            invoice = null;
+        }
+        if (refund != null
+                && refund.isForgottenAt(nowMillis)
+                && (reverse.invoice == null || reverse.invoice.isForgottenAt(nowMillis))) {
+            refund = null;
+        }
+    }
+
+    /** What a payment under this name goes to, in order. */
+    List<Debt> payable(boolean rentOnly) {
+        List<Debt> owedMonths = months.values().stream().filter(Debt::isOpen).toList();
+        if (rentOnly || rent != null || !owedMonths.isEmpty()) {
+            return owedMonths;
+        }
+        List<Debt> open = invoiceAndRefund().filter(Debt::isOpen).toList();
+        List<Debt> accepted =
+                open.stream().filter(debt -> debt.consent == Consent.ACCEPTED).toList();
+        return accepted.isEmpty() ? open : accepted;
+    }
+
+    Stream<Debt> invoiceAndRefund() {
+        return Stream.of(invoice, refund).filter(Objects::nonNull);
+    }
+
+    boolean isSettled(long month) {
+        return months.containsKey(month) && months.get(month).isSettled();
+    }
+
+    boolean hasSettledFrom(long month) {
+        return months.tailMap(month).values().stream().anyMatch(Debt::isSettled);
+    }
+
+    boolean outlastsItsMandate(long month) {
+        return months.get(month).isFirm || hasSettledFrom(month);
+    }
+
+    void endRent(long nowMillis) {
+        long firstUnowed = Math.min(rent.heldFrom, firstOpenMonth(nowMillis));
+        months.tailMap(firstUnowed).keySet().removeIf(month -> !outlastsItsMandate(month));
+        months.values().forEach(month -> month.isFirm = true);
+        rent = null;
+    }
+
+    @Override
+    public String toString() {
+        return "%d owes %d under '%s' (amount-paid-forgiven): rent %s, months %s, invoice %s, refund %s"
+                .formatted(debtor, creditor, name, rent, months, invoice, refund);
+    }
+}
