@@ -9,6 +9,6 @@
 | k-4 | A block's lines can be on no node, though the block is | Each account's chain from before the gap, which a snapshot overwrites ([841](841-three-failed-disasters-and-their-cost.md)) |
 | k-60 | A node that lacks what no peer has stays `filling in` until a vote or an erasure | The status is true. A node cannot tell a peer that is gone from one that is away, so only a vote can give that data up |
 
-`BeyondAThirdTest` expects k-2 and k-7 to fail. k-4 and k-60 have no test.
+`BeyondAThirdTest` expects them to fail. Of k-60 it shows only the case of lines.
 
 k-62, a slow repair on a starved machine, was mended before: the thread no longer gives way ([790](790-sixteen-nodes-and-the-worst-third.md)). That run was not repeated.

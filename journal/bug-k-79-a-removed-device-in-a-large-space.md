@@ -9,7 +9,14 @@ A first try had the command tend all spaces after `access revoke`. That left out
 
 **Tests.** `ClosedSpacesTest.aRemovedKeyReadsNoMoreOfALargeSpace...`, and the last of `web/test/key-log.test.ts`. Both failed without the fix.
 
-**The cost.** Each post reads one card for each member, and three if it begins a key epoch.
+**The cost.** Each post reads one card for each member, and three if it begins a key epoch. At 10,000 members, a removal and the next post now take:
+
+| | The command | The page |
+|---|---|---|
+| One group is made anew | 6.9, 7.1, 6.9 s (672: 3.9 to 4.5) | 7.4, 7.2, 8.4 s (2.1) |
+| All are | 13.3 s (14.0) | 17.2 s (9.1) |
+
+That is one run of `npm run benchmark -- closed`, with four real nodes on four shared cores. The older code was not timed again.
 
 ## Still open
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.sim.store.ShardDisk;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.store.MemoryStore;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,22 @@ class BeyondAThirdTest {
         network.run(60_000);
 
         assertThat(peer.ledger.blocks(1, 0)).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-2: k-4 and k-60, lines cannot be made from blocks alone",
+            withExceptions = AssertionError.class)
+    void aNodeThatHasAllBlocksStopsFillingInThoughNoPeerHasTheirLines() {
+        var network = new ShardedNetwork(4, 4);
+        network.dropsHolds = true;
+        IntStream.range(0, 12).forEach(_ -> network.act(50));
+        ShardedNetwork.Peer peer = network.peers.get(3);
+
+        peer.start(new MemoryStore());
+        peer.catchUpWith(network.ledger(), false);
+
+        assertThat(peer.ledger.arrears().lines()).isEmpty();
     }
 
     @Test

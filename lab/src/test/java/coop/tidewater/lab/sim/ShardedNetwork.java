@@ -127,6 +127,10 @@ final class ShardedNetwork {
 
         /** By a snapshot, and then all that is not released. */
         void catchUpWith(Ledger donor) {
+            catchUpWith(donor, true);
+        }
+
+        void catchUpWith(Ledger donor, boolean givesLines) {
             ledger.restore(donor.snapshots().getFirst(), donor.epochChanges(0, Integer.MAX_VALUE));
             do {
                 Shortfall lacking = ledger.takeShortfall();
@@ -143,13 +147,16 @@ final class ShardedNetwork {
                                     donor.blocks(gap.firstHeight(), 0).getFirst()));
                     ledger.arrears()
                             .lines()
+                            .filter(_ -> givesLines)
                             .ifPresent(lines -> ledger.keepChains(
                                     lines.firstHeight(),
                                     lines.lastHeight(),
                                     donor.chainsBefore(lines.firstHeight(), lines.lastHeight())
                                             .orElseThrow()));
                 }
-            } while (!ledger.arrears().isNone());
+            } while (ledger.arrears().lacksPosts()
+                    || ledger.arrears().gap().isPresent()
+                    || (givesLines && ledger.arrears().lines().isPresent()));
         }
 
         @Override
