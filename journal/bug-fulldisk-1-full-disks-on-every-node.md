@@ -13,3 +13,5 @@
 **A fault of the first fix,** found by reading it again. Every start looked into the ledgers that were set aside, and failed if one could not be read. That is just what a bad sector leaves there. Such a ledger is now passed over.
 
 **Tests.** `TornLedgerTest`, of which four cases were seen to fail without `TornLog`, and `oneThatCannotBeRead…` without the second fix. The tester's script passes with and without its trigger: all four nodes went on with their own ledgers, and the proved balance covered all 126,324 receipts.
+
+**A network that had met it.** Under 320b110c the script made three of four real nodes set their ledgers aside. This release took them back. The old one had marked those folders as restored, so a rescue was still needed. It went through, and the proved balance covered all receipts. That was one run.

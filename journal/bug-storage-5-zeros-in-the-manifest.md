@@ -10,8 +10,8 @@
 
 Nodes take checkpoints at the same blocks, so one loss of power could do that to several.
 
-**Fix.** If RocksDB refuses the manifest, `TornManifest` cuts off the whole sectors of zeros at its end. That leaves a record that is cut short, which RocksDB passes over.
+**Fix.** If RocksDB refuses the manifest, `UnwrittenSectors` cuts off the whole sectors of zeros at its end. That leaves a record that is cut short, which RocksDB passes over.
 
-**Test.** `TornManifestTest`, whose first case was seen to fail without the fix.
+**Test.** `UnwrittenSectorsTest`, whose first case was seen to fail without the fix.
 
 **Not mended.** A hole in the middle of one record, with written sectors after it, cannot be told from damage. The event log needed nothing: it takes any bad last frame for torn.

@@ -101,6 +101,9 @@ final class FoundingCommands {
         Wallet wallet = home.wallet();
         NodeFolder node = nodeIn(wallet);
         Path file = wallet.path().resolve(DESCRIPTOR);
+        require(
+                shared == null || !Files.exists(shared.resolve(id + SharedFolder.DESCRIPTOR_SUFFIX)),
+                shared + " has a descriptor for node " + id + " already, so nothing was changed");
         // A key that has signed nothing here may be in use all the same, since the node may run on another machine.
         if (newNodeKey && Files.exists(node.keyFile())) {
             home.say("The old node key waits in " + new RetiredKeys(node.keyFile()).retire()

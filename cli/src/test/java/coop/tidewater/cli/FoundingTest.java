@@ -178,6 +178,15 @@ class FoundingTest {
     }
 
     @Test
+    void butNoneIfItsDescriptorCannotBeShared() throws IOException {
+        byte[] before = Files.readAllBytes(node(1).keyFile());
+
+        terminal.fails("coop1", "coop init --id 1 --address none --new-node-key --share @shared");
+
+        assertThat(node(1).keyFile()).hasBinaryContent(before);
+    }
+
+    @Test
     void newKeysForTheNodeLeaveTheVoteWithAKeyThatIsKeptElsewhere() throws IOException {
         Path descriptor = folder.resolve("coop1/descriptor");
         Seat before = SharedFolder.readDescriptor(descriptor).seat();

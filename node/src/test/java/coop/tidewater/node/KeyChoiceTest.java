@@ -73,6 +73,15 @@ class KeyChoiceTest {
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
     }
 
+    @Test
+    void itTakesTheKeysThatWereVotedInThoughStillNewerOnesWereMade() throws IOException {
+        signWithTheOldKeys();
+        Path proposed = new RetiredKeys(present).retire();
+        NodeKeys.generate().write(present);
+
+        assertThat(nextKeys(afterIt, 0)).isEqualTo(proposed);
+    }
+
     private void signWithTheOldKeys() throws IOException {
         NodeKeys old = NodeKeys.read(retired);
         LastSigned.read(retired, old.nodeKey().publicKey())

@@ -36,7 +36,7 @@ record SyncMark(Path file) {
 
     /** Whether something was synced that a store which ends at this sequence number lacks. */
     boolean isBeyond(long sequence) throws IOException {
-        var mark = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        var mark = ByteBuffer.wrap(Files.notExists(file) ? new byte[0] : Files.readAllBytes(file));
         return mark.remaining() == BYTES && mark.getLong(0) == ~mark.getLong(Long.BYTES) && mark.getLong(0) > sequence;
     }
 }

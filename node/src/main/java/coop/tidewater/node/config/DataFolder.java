@@ -12,7 +12,7 @@ import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.TornLog;
-import coop.tidewater.ledger.store.TornManifest;
+import coop.tidewater.ledger.store.UnwrittenSectors;
 import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.log.FolderDisk;
@@ -343,7 +343,7 @@ public final class DataFolder implements Closeable {
 
     /** To be called before the ledger is read, so that no torn write passes for damage. */
     public void mendTornLedger() throws IOException {
-        TornManifest.mend(ledger());
+        UnwrittenSectors.mend(ledger());
         takeBackSoundLedger();
     }
 

@@ -28,21 +28,24 @@ public record RetiredKeys(Path keyFile) {
     }
 
     /**
-     * The file of the keys that have a seat in that roster. Former keys count only if they have signed in this folder, since they may be
+     * The file of the keys that have a seat in that roster. Former keys count only if one of them has signed in this folder, or the node may be
      * running on another machine.
      */
     public Optional<Path> seatedIn(Roster roster) throws IOException {
         if (NodeKeys.read(keyFile).haveASeatIn(roster)) {
             return Optional.of(keyFile);
         }
+        Optional<Path> seated = Optional.empty();
+        boolean hasRunHere = false;
         for (Path file : waiting()) {
             NodeKeys keys = NodeKeys.read(file);
             LastSigned signed = LastSigned.read(file, keys.nodeKey().publicKey());
-            if (keys.haveASeatIn(roster) && signed.hasRunIn(0) && !signed.isNew()) {
-                return Optional.of(file);
+            hasRunHere |= signed.hasRunIn(0) && !signed.isNew();
+            if (keys.haveASeatIn(roster)) {
+                seated = Optional.of(file);
             }
         }
-        return Optional.empty();
+        return hasRunHere ? seated : Optional.empty();
     }
 
     private List<Path> waiting() throws IOException {

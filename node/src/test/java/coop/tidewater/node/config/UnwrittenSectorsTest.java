@@ -16,13 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class TornManifestTest {
+class UnwrittenSectorsTest {
     private static final int SECTOR_BYTES = 512;
+    private static final int LOG_BLOCK_BYTES = 32 << 10;
     private static final int HEAD_BYTES = 7;
 
     private DataFolder data;
@@ -55,6 +57,39 @@ class TornManifestTest {
 
         try (RocksStore store = RocksStore.open(data.ledger())) {
             assertThat(store.get(Table.CHECKPOINT, 0)).isPresent();
+        }
+    }
+
+    /** RocksDB takes zeros in a record's place for padding, and notices nothing if the next block begins with a record. */
+    @Test
+    void noWriteAfterAHoleInTheLogIsTaken() throws IOException {
+        Path log;
+        int synced;
+        try (RocksStore store = RocksStore.open(data.ledger())) {
+            log = FlatFolders.filesIn(data.ledger()).stream()
+                    .filter(file -> file.toString().endsWith(".log"))
+                    .max(Path::compareTo)
+                    .orElseThrow();
+            store.write(List.of(Run.of(Table.CHECKPOINT, 1, new byte[1])));
+            store.sync();
+            synced = (int) Files.size(log);
+            for (int length = 1;
+                    Files.size(log) % LOG_BLOCK_BYTES <= LOG_BLOCK_BYTES - HEAD_BYTES;
+                    length = length % 9 + 1) {
+                store.write(List.of(Run.of(Table.CHECKPOINT, 2, new byte[length])));
+            }
+            store.write(List.of(Run.of(Table.CHECKPOINT, 3, new byte[1])));
+        }
+        byte[] bytes = Files.readAllBytes(log);
+        Arrays.fill(bytes, synced, bytes.length - bytes.length % LOG_BLOCK_BYTES, (byte) 0);
+        Files.write(log, bytes);
+
+        data.mendTornLedger();
+
+        try (RocksStore store = RocksStore.open(data.ledger())) {
+            assertThat(IntStream.range(0, 4)
+                            .filter(key -> store.get(Table.CHECKPOINT, key).isPresent()))
+                    .containsExactly(0, 1);
         }
     }
 
