@@ -12,6 +12,8 @@ reads its arguments before it hears from a node, so one that had named such a ke
 
 Noting the enrolment's block in the key's file would have needed no read. But `key link` works offline, and older files have none, so the proof would have been needed as well.
 
+The first check went by the keys in the account's record. It unlinked a key whose recovery had taken effect by the clock alone (`aKeyThatGuardiansBroughtInStaysLinked`).
+
 **Still open.** A number that was written down elsewhere is not checked: in a sheet, a contact, or a payment link with its name card. See [operate2-1](bug-operate2-1-lost-actions-hit-other-things.md) for why numbers
 are still given out again.
 

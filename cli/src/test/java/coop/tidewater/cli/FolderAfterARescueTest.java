@@ -116,6 +116,26 @@ class FolderAfterARescueTest {
         }
     }
 
+    /** No action has written the recovery into the account's record yet. */
+    @Test
+    void aKeyThatGuardiansBroughtInStaysLinked(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder)) {
+            Stream.of("lost", "found").forEach(name -> network.succeeds("key new " + name));
+            network.succeeds("enrol lost --as steward");
+            network.succeeds("access guardians bob carol --delay 1 --as lost");
+            Stream.of("bob", "carol").forEach(name -> network.succeeds("access recover found --for lost --as " + name));
+            for (int count = 0; network.succeeds("account lost").contains("locked"); count++) {
+                network.succeeds("pay carol 1 --as bob --reference " + count);
+            }
+            network.succeeds("key link found lost");
+            network.succeeds("pay carol 1 --as alice --node " + network.config().api());
+            network.stopFirst();
+            rescueFromTheFirstDisk(network);
+
+            assertThat(network.succeeds("balance found")).contains("has 0 credits");
+        }
+    }
+
     private static void enrolAStrangerFromAnotherFolder(Path folder) throws IOException {
         Files.createDirectories(folder.resolve("other/keys"));
         for (String file : List.of("client.conf", "keys/steward.key")) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * A rescue that gives up the opening of an account gives its number to the next newcomer. So after each rescue a wallet's keys are held
@@ -61,12 +62,14 @@ record UndoneLinks(Wallet wallet, LedgerClient client) {
                 : 0;
     }
 
-    /** One of its keys now, or the one that opened it. */
+    /** One of its keys before or after any delay, or the one that opened it. */
     private boolean isOfItsAccount(Wallet.Key key) {
         long number = key.account().orElseThrow();
         PublicKey own = key.secret().publicKey();
         Optional<AccountCard> card = Cards.of(client, number).join().value();
-        if (card.isEmpty() || card.get().accessAt(0).keys().contains(own)) {
+        if (card.isEmpty()
+                || Stream.of(0L, Long.MAX_VALUE)
+                        .anyMatch(time -> card.get().accessAt(time).keys().contains(own))) {
             return card.isPresent();
         }
         try {
