@@ -1,0 +1,18 @@
+# k-11, k-10, k-55, k-57 and k-61: what a rescue and the move still leave to people
+
+All five were found by reading the journal. None is mended.
+
+**k-11. The page lists only 500 lost lines, and an outbox resends only about 200 lost actions.** A late disk may hold more, but a device cannot reach it, and can name only what it kept. Keeping every receipt needs a
+store that can be listed, since today's one note is written anew for each. That was not built. An older lost transfer can be repeated by hand, and the outbox lets it through. `web/test/receipt-book.test.ts` shows it, and
+is expected to fail.
+
+**k-10. History that a vote released under version 1 stays only in archives.** That vote allowed its loss. Lines after such a gap cannot be derived again for the shards. By reading, their periods go on counting in
+`commons_history_unimported`, so operators who follow the changelog keep the archives, for good. It was not tried, and has no test: no fixture holds such a vote with a gap.
+
+**k-57. If no node saves version 1's last block, the move needs a rescue.** The old release hangs up before its share has left, and cannot be changed. The new one would have to gather signatures for an old block, which
+is what a rescue does. Nothing is lost: `MoveTest.ifItFailsBeforeItHasGivenThemTheOthersWaitAndARescueMakesThemAgain`.
+
+**k-61. A client whose roster has mostly retired needs the restart's hash from a person.** What it is shown is just what the retired keys could forge, so any rule that follows it by itself would follow them too. The
+same holds where the lost branch's clocks ran ahead: an abandoned restart stays certified, and only time tells the two apart. That client goes over once the true history has passed the time that it saw.
+
+**k-55. The move paused for up to 81 s on starved machines.** That is a matter of speed, and was not measured again.
