@@ -8,7 +8,9 @@
 
 That first fix left a way round: hold the rent by giving up a key, and cancel it then. A held rent keeps its months, so a sum would be owed twice. Writing its claims regardless of room would let an account grow without end. So it notes only its last month, and leaves its claims when it ends.
 
-**Tests.** `OwedOrPaidTest.noMonthLapsesForWantOfRoom` and `norIfTheRentIsHeldFirst`, both seen to fail.
+The plain model of debts then found two more. A bounce without room was not written down, so cancelling escaped that month (model-1). It now leaves the same note. And a month that only the note kept owed could not be forgiven (model-2).
+
+**Tests.** `OwedOrPaidTest`, from `noMonthLapsesForWantOfRoom` to `aMonthFromBeforeItWasHeldCanBeForgivenThoughItHasNoClaim`, all seen to fail.
 
 **Still open.** A month that nobody has touched for ten years lapses. The limit bounds the work of one action, and no other way was tried. One collection, even if it bounces, keeps the month if the tenant has room for its claim. `norAfterTenYears` is expected to fail.
 

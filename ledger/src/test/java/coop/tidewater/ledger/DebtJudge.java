@@ -17,11 +17,8 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,8 +29,6 @@ final class DebtJudge {
     /** The ledger's open bugs are told by their circumstances. */
     enum Cause {
         UNKNOWN,
-        BOUNCED_WITHOUT_ROOM,
-        HELD_WITHOUT_ROOM,
         SEALED_AFTER_UPGRADE
     }
 
@@ -50,7 +45,6 @@ final class DebtJudge {
     }
 
     boolean areQuotasFull;
-    boolean haveQuotasBeenFull;
     long lastMonthOfVersion2 = -1;
 
     private final Ledger ledger;
@@ -58,7 +52,6 @@ final class DebtJudge {
     private final DebtModel model;
     private final Consumer<String> seen;
     private final List<Supplier<String>> story = new ArrayList<>();
-    private final Map<ModelTab, Set<Long>> bouncedWithoutRoom = new HashMap<>();
     private final List<ModelTab> justEnded = new ArrayList<>();
 
     DebtJudge(Ledger ledger, Townsfolk folk, DebtModel model, Consumer<String> seen) {
@@ -112,13 +105,6 @@ final class DebtJudge {
                         verdict,
                         model.request(payment.treasury(), payment.invoice()).or(Verdict.APPROVED, isFirstOfficer));
             case Operation.Collect collect -> {
-                if (verdict == Verdict.PAYER_SHORT && areQuotasFull) {
-                    bouncedWithoutRoom
-                            .computeIfAbsent(
-                                    model.tab(collect.payer(), collect.recipient(), collect.name()),
-                                    _ -> new HashSet<>())
-                            .add(collect.month().orElseThrow());
-                }
                 Access payer = folk.access(collect.payer());
                 compare(
                         "collect",
@@ -200,9 +186,7 @@ final class DebtJudge {
         List<Debt> owed = tab.payable(true);
         if (listed.values().stream().mapToLong(Claim::left).sum()
                 != owed.stream().mapToLong(Debt::left).sum()) {
-            throw disagreement(
-                    "an ended mandate leaves another sum owed\n" + listed,
-                    hasLostABounce(tab, listed) ? Cause.BOUNCED_WITHOUT_ROOM : Cause.UNKNOWN);
+            throw disagreement("an ended mandate leaves another sum owed\n" + listed, Cause.UNKNOWN);
         }
         if (listed.entrySet().stream()
                 .allMatch(month -> tab.months.containsKey(month.getKey())
@@ -224,16 +208,7 @@ final class DebtJudge {
         });
     }
 
-    private boolean hasLostABounce(ModelTab tab, Map<Long, Claim> listed) {
-        return bouncedWithoutRoom.getOrDefault(tab, Set.of()).stream()
-                .anyMatch(
-                        month -> tab.months.containsKey(month) && !tab.isSettled(month) && !listed.containsKey(month));
-    }
-
     private Cause causeOf(String deed, Verdict verdict) {
-        if (deed.equals("FORGIVE") && verdict == Verdict.MANDATE_HELD && haveQuotasBeenFull) {
-            return Cause.HELD_WITHOUT_ROOM;
-        }
         return deed.equals("sealed")
                         && verdict == Verdict.DONE
                         && ModelTab.firstOpenMonth(folk.nowMillis()) <= lastMonthOfVersion2

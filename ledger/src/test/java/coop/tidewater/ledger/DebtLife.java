@@ -104,7 +104,6 @@ final class DebtLife {
     private void changeQuotas() {
         judge.areQuotasFull = !judge.areQuotasFull;
         if (judge.areQuotasFull) {
-            judge.haveQuotasBeenFull = true;
             PEOPLE.stream()
                     .filter(_ -> !folk.oneIn(3))
                     .forEach(one -> order(Stream.generate(() -> new Deed(one, new Operation.CreateSpace("", true)))

@@ -63,17 +63,11 @@ class DebtModelTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-model-1: a bounce without room is not written down",
-            withExceptions = AssertionError.class)
     void aMonthThatBouncedStaysOwedThoughTheQuotaIsFull() {
         assertThat(openBugIn(596)).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-model-2: months held without room count as unconfirmed",
-            withExceptions = AssertionError.class)
     void anOwedMonthOfAHeldRentCanBeForgivenThoughTheQuotaWasFull() {
         assertThat(openBugIn(560)).isEmpty();
     }

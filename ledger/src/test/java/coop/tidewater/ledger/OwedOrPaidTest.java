@@ -371,8 +371,25 @@ class OwedOrPaidTest {
         assertThat(withFreshKey(new Motion.Cancel("Rent"))).contains(DONE);
 
         assertThat(leftToLandlord()).isEqualTo(24 * 200);
-        assertThat(Town.list(ledger, Sorts.HELD_THROUGH, TENANT, ClaimKey.firstOf(LANDLORD)))
+        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(LANDLORD)))
                 .isEmpty();
+    }
+
+    @Test
+    void norOneThatHasBounced() {
+        rentWithoutRoom();
+        assertThat(collect(200, JANUARY)).isEqualTo(Verdict.PAYER_SHORT);
+        cancel("Rent");
+
+        assertThat(leftToLandlord()).isEqualTo(200);
+    }
+
+    @Test
+    void aMonthFromBeforeItWasHeldCanBeForgivenThoughItHasNoClaim() {
+        holdTwoYearsWithoutRoom();
+
+        assertThat(Stream.of(JANUARY, 24L).map(month -> forgive("Rent", ClaimKey.slotOf(month), 200)))
+                .containsExactly(DONE, Verdict.MANDATE_HELD);
     }
 
     @Test
@@ -420,10 +437,14 @@ class OwedOrPaidTest {
     }
 
     private void oweTwoYearsWithoutRoom() {
+        rentWithoutRoom();
+        passUntil(24);
+    }
+
+    private void rentWithoutRoom() {
         grant("Rent", 200, JANUARY);
         IntStream.range(0, 2).forEach(_ -> town.spendShare(ledger, TENANT));
         town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
-        passUntil(24);
     }
 
     private long leftToLandlord() {

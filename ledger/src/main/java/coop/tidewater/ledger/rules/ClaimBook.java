@@ -138,11 +138,41 @@ final class ClaimBook {
     }
 
     /** Writes down a month of rent, unless it is there or its debtor has no room. */
-    void keepOwed(long creditor, ClaimKey key, Claim month) {
+    private void keepOwed(long creditor, ClaimKey key, Claim month) {
         // Version 1 let a rent name an account that did not exist.
         if (trees.hasAccount(creditor) && find(creditor, key).isEmpty() && hasRoom(key.party(), Prices.of(month))) {
             put(creditor, key, month);
         }
+    }
+
+    /** A month that has bounced stays owed, even if its mandate ends before it is over. */
+    void keepBounced(Mandate.Monthly rent, ClaimKey key, Claim month) {
+        keepOwed(rent.recipient(), key, month);
+        if (!isVersion2 && find(rent.recipient(), key).isEmpty()) {
+            noteOwedThrough(key.party(), rent, key.month());
+        }
+    }
+
+    /** For months whose claims have no room. Their mandate's room covers the note. */
+    void noteOwedThrough(long debtor, Mandate.Monthly rent, long month) {
+        trees.of(Sorts.OWED_THROUGH, debtor)
+                .put(keyOfNote(rent), Math.max(month, owedThrough(debtor, rent).orElse(month)));
+    }
+
+    Optional<Long> owedThrough(long debtor, Mandate.Monthly rent) {
+        return isVersion2 || !trees.hasAccount(rent.recipient())
+                ? Optional.empty()
+                : trees.of(Sorts.OWED_THROUGH, debtor).get(keyOfNote(rent));
+    }
+
+    void dropOwedThrough(long debtor, Mandate.Monthly rent) {
+        if (owedThrough(debtor, rent).isPresent()) {
+            trees.of(Sorts.OWED_THROUGH, debtor).remove(keyOfNote(rent));
+        }
+    }
+
+    private static ClaimKey keyOfNote(Mandate.Monthly rent) {
+        return ClaimKey.of(rent.recipient(), rent.name(), 0);
     }
 
     /** The caller has seen to the room. */

@@ -138,7 +138,11 @@ final class DebtBook {
 
     /** Whether it is a month of a held rent, which may be a thief's. Only its debtor can make that a debt. */
     boolean isUnconfirmed(long creditor, String name, ClaimKey key) {
-        return rentCalled(name, creditor).filter(Mandate.Monthly::held).isPresent()
+        return rentCalled(name, creditor)
+                        .filter(Mandate.Monthly::held)
+                        .filter(rent ->
+                                key.month() > claims.owedThrough(debtor, rent).orElse(-1L))
+                        .isPresent()
                 && claims.find(creditor, key).isEmpty();
     }
 

@@ -5,8 +5,6 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,8 +31,8 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
             }
         }
         stored.monthlies().filter(rent -> !goesOn(rent, changed)).forEach(rent -> {
-            if (heldThrough(payer, rent).isPresent()) {
-                trees.of(Sorts.HELD_THROUGH, payer).remove(keyOf(rent));
+            if (changed.monthlies().noneMatch(later -> later.isFor(rent.name(), rent.recipient(), rent.amount()))) {
+                claims.dropOwedThrough(payer, rent);
             }
             claims.releaseIfQuit(rent.recipient(), payer);
         });
@@ -42,7 +40,7 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
 
     private void accrueWithoutRoom(long payer, Stopped stopped, Access changed) {
         if (goesOn(stopped.rent.onHold(), changed)) {
-            trees.of(Sorts.HELD_THROUGH, payer).put(keyOf(stopped.rent), stopped.lastMonth);
+            claims.noteOwedThrough(payer, stopped.rent, stopped.lastMonth);
         } else {
             claims.accrueTogether(payer, stopped.rent, lastUnconfirmed(stopped.rent, stopped.lastMonth, changed));
         }
@@ -69,24 +67,16 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
 
     private Optional<Long> lastMonthOf(long payer, Mandate.Monthly rent, Access stored, Access changed) {
         if (rent.held()) {
-            return heldThrough(payer, rent)
+            return claims.owedThrough(payer, rent)
                     .map(last -> lastUnconfirmed(rent, last, changed))
                     .filter(rent::isDueIn);
         }
         long endMillis = goesOn(rent, stored.at(timeMillis))
                 ? timeMillis
                 : stored.pending().orElseThrow().dueMillis();
-        return Optional.of(Months.earliestAt(endMillis) - 1);
-    }
-
-    private Optional<Long> heldThrough(long payer, Mandate.Monthly rent) {
-        return rent.held() && trees.hasAccount(rent.recipient())
-                ? trees.of(Sorts.HELD_THROUGH, payer).get(keyOf(rent))
-                : Optional.empty();
-    }
-
-    private static ClaimKey keyOf(Mandate.Monthly rent) {
-        return ClaimKey.of(rent.recipient(), rent.name(), 0);
+        return Optional.of(Math.max(
+                Months.earliestAt(endMillis) - 1,
+                claims.owedThrough(payer, rent).orElse(-1L)));
     }
 
     /** A mandate that confirms the rent owes its months from then on. */

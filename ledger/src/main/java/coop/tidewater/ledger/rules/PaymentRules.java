@@ -279,8 +279,7 @@ final class PaymentRules {
         if (verdict == Verdict.INSUFFICIENT_FUNDS && signer.number() != wanted.payer()) {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
             accounts.change(wanted.payer(), same -> isVersion2 ? payer.get() : same);
-            // So it stays owed, even if the mandate ends in this month.
-            debts.claims().keepOwed(mandate.recipient(), key, owed);
+            debts.claims().keepBounced(mandate, key, owed);
             return Verdict.PAYER_SHORT;
         }
         return verdict;

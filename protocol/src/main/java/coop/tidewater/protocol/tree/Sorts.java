@@ -84,8 +84,8 @@ public final class Sorts {
     /** Its invoices, and the refunds to it, that have ended. They stop a repeat. */
     public static final Sort<ClaimKey, Claim> SETTLED = ofClaims(35);
 
-    /** By landlord and name, the last month that was over when a rent was held, if there was no room for its claims. */
-    public static final Sort<ClaimKey, Long> HELD_THROUGH =
+    /** By landlord and name, the last month of a rent that has bounced, or was over when it was held, if its claim had no room. */
+    public static final Sort<ClaimKey, Long> OWED_THROUGH =
             new Sort<>(36, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
 
     /** By account. Moderators and admins are among them. */
@@ -139,7 +139,7 @@ public final class Sorts {
             DEBTS,
             OFFERS,
             SETTLED,
-            HELD_THROUGH,
+            OWED_THROUGH,
             WARDS,
             RUNS,
             REQUESTS_SUMMARY,
