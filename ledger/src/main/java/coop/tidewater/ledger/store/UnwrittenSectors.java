@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalInt;
 
 /** After a loss of power a file may have its new length, and zeros in the sectors that were not written yet. RocksDB expects it to be cut short. */
@@ -70,16 +71,37 @@ public final class UnwrittenSectors {
 
     /** RocksDB refuses the store if the last record of its manifest ends in zeros. */
     private static void mendManifest(Path folder) throws IOException {
-        if (!isRefused(folder) || !Files.exists(folder.resolve("CURRENT"))) {
-            return;
-        }
-        String current = Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
-        try (DirectoryStream<Path> named =
-                Files.newDirectoryStream(folder, file -> current.equals(String.valueOf(file.getFileName())))) {
-            for (Path manifest : named) {
+        if (isRefused(folder)) {
+            for (Path manifest : currentManifestIn(folder)) {
                 cutUnwrittenSectors(manifest);
             }
         }
+    }
+
+    /** A file that passes through no log is named only in the manifest, so nothing else would miss it if that were cut. */
+    static void noteManifestIsSynced(Path folder) throws IOException {
+        for (Path manifest : currentManifestIn(folder)) {
+            markOf(manifest).set(placeIn(manifest, Files.size(manifest)));
+        }
+    }
+
+    private static SyncMark markOf(Path manifest) {
+        return new SyncMark(manifest.resolveSibling("INGESTED"));
+    }
+
+    /** It grows with the manifest's number too. */
+    private static long placeIn(Path manifest, long length) {
+        return (Long.parseLong(String.valueOf(manifest.getFileName()).replace("MANIFEST-", "")) << Integer.SIZE)
+                + length;
+    }
+
+    private static List<Path> currentManifestIn(Path folder) throws IOException {
+        Path current = folder.resolve("CURRENT");
+        String name =
+                Files.exists(current) ? Files.readString(current, ISO_8859_1).strip() : "";
+        return name.matches("MANIFEST-\\d{1,9}") && Files.exists(folder.resolve(name))
+                ? List.of(folder.resolve(name))
+                : List.of();
     }
 
     private static boolean isRefused(Path folder) {
@@ -100,6 +122,9 @@ public final class UnwrittenSectors {
         while (end > 0 && bytes[end - 1] == 0) {
             end--;
         }
-        cut(manifest, (long) Math.ceilDiv(end, SECTOR_BYTES) * SECTOR_BYTES);
+        long length = (long) Math.ceilDiv(end, SECTOR_BYTES) * SECTOR_BYTES;
+        if (!markOf(manifest).isBeyond(placeIn(manifest, length))) {
+            cut(manifest, length);
+        }
     }
 }

@@ -37,8 +37,7 @@ class UnwrittenSectorsTest {
             store.write(List.of(Run.of(Table.CHECKPOINT, 0, new byte[1])));
             store.sync();
         }
-        manifest = data.ledger()
-                .resolve(Files.readString(data.ledger().resolve("CURRENT")).strip());
+        manifest = currentManifest();
     }
 
     @AfterEach
@@ -91,6 +90,31 @@ class UnwrittenSectorsTest {
                             .filter(key -> store.get(Table.CHECKPOINT, key).isPresent()))
                     .containsExactly(0, 1);
         }
+    }
+
+    /** Such a file passes through no log, so nothing else would miss it. */
+    @Test
+    void zerosOverTheSyncedRecordOfABulkFileAreDamage() throws IOException {
+        try (RocksStore store = RocksStore.open(data.ledger())) {
+            for (int block = 0; block < 6; block++) {
+                store.write(List.of(Run.of(Table.BLOCK_BODIES, block, new byte[5 << 20])));
+            }
+        }
+        manifest = currentManifest();
+        byte[] bytes = Files.readAllBytes(manifest);
+        Arrays.fill(bytes, (bytes.length - 100) / SECTOR_BYTES * SECTOR_BYTES, bytes.length, (byte) 0);
+        Files.write(manifest, bytes);
+
+        data.mendTornLedger();
+
+        assertThatThrownBy(() -> RocksStore.open(data.ledger()).close())
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.isDamage()).isTrue());
+    }
+
+    private Path currentManifest() throws IOException {
+        return data.ledger()
+                .resolve(Files.readString(data.ledger().resolve("CURRENT")).strip());
     }
 
     @Test
