@@ -641,7 +641,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [881](881-the-promises-on-the-last-code.md) The promises on the last code
 - [885](885-four-nodes-beside-older-versions-and-hiero.md) Four nodes, beside older versions and Hiero
 - [886](886-one-node-of-300-on-a-starved-host.md) One node of 300, on a starved host
-- [882](882-twenty-thousand-fresh-seeds.md) Twenty thousand fresh seeds, of which fourteen fail. Open
+- [882](882-twenty-thousand-fresh-seeds.md) Twenty thousand fresh seeds, of which fourteen failed
 - [781](781-collectors-of-shares.md) Collectors of shares
 - [782](782-hedging-in-turn.md) Hedging in turn
 - [783](783-arrears-for-a-stopped-network.md) Arrears for the months in which version 1 stood still
@@ -650,3 +650,123 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [862](862-sealed-references-and-plain-names.md) Sealed references, and plain names
 - [904](904-a-sealed-reference-paid-twice.md) A sealed reference could pay twice
 - [905](905-testing-the-mirror-and-sealed-references.md) Testing the mirror and sealed references
+
+## Bugs of version 2
+
+- [920](920-a-verdict-for-every-known-bug.md) A verdict for every known bug
+- [921](921-what-the-fixes-cost.md) What the fixes cost at the peak
+- [attack1-2](bug-attack1-2-a-cut-manifest-dropped-a-table.md) Cutting a damaged manifest dropped a table unnoticed
+- [clients2-1](bug-clients2-1-a-killed-rotation.md) A killed `key rotate` could not be finished
+- [clients2-2](bug-clients2-2-a-feed-skips-after-a-rescue.md) The TypeScript feed skipped entries after a rescue
+- [clients2-3 and k-12](bug-clients2-3-a-refusal-was-taken-for-proof.md) A change of keys lost closed spaces and sealed references
+- [clients2-4](bug-clients2-4-the-seventeenth-key.md) An account's seventeenth key lost its sealed references
+- [clients2-5](bug-clients2-5-a-new-mirror-lacks-closed-accounts.md) A new mirror lacks closed accounts (open)
+- [clients2-6](bug-clients2-6-a-closed-spaces-feed-hung.md) The TypeScript feed of a closed space hung
+- [clients2-7](bug-clients2-7-a-rescue-wiped-a-former-member.md) A rescue wiped a former member from the mirror
+- [clients2-9 and clients2-10](bug-clients2-9-a-recovery-silenced-a-closed-space.md) A member's recovery silenced a closed space
+- [clients3-1](bug-clients3-1-a-namesake-without-details.md) A new namesake without details got the first one's link
+- [clients3-2](bug-clients3-2-summaries-became-members.md) A register's summary rows still became members
+- [clients3-3](bug-clients3-3-a-hidden-column-of-accounts.md) A hidden column of accounts was paid in place of the visible one
+- [clients3-4](bug-clients3-4-a-text-with-a-format.md) A text's format was ignored
+- [clients3-5](bug-clients3-5-a-sorted-list-lost-names.md) A list that was sorted with its heading still lost names
+- [clients3-6](bug-clients3-6-another-columns-format.md) The command gave a cell another column's format
+- [clients-1](bug-clients-1-the-feed-stopped-at-a-bounce.md) The TypeScript feed stopped for good at a bounced rent
+- [clients-2](bug-clients-2-a-true-statement-was-rejected.md) `commons verify` rejected the TypeScript library's true statement
+- [clients-3](bug-clients-3-a-request-was-paid-twice.md) A request was paid twice, by the command's own advice
+- [clients-4](bug-clients-4-sealed-for-the-invitation.md) A new member could not read what was paid to her before she joined
+- [clients-5](bug-clients-5-namesakes-swapped-links.md) Namesakes in a register got each other's links
+- [clients-6](bug-clients-6-an-export-lacked-a-paid-record.md) An export left out a record that was put with a payment
+- [clients-7](bug-clients-7-a-poll-was-opened-twice.md) A repeated `poll open` opened a second poll
+- [clients-9](bug-clients-9-a-run-never-ended.md) A pay run sent a refused batch without end
+- [clients-10](bug-clients-10-three-sheets-misread.md) A time, a formula and a title were misread in silence
+- [clients-11](bug-clients-11-hidden-files-of-macos.md) A folder that was copied on macOS could not be listed
+- [core2-1](bug-core2-1-late-ballots-after-an-outage.md) After an outage, a ballot that was signed after the close was counted
+- [core2-2](bug-core2-2-receipts-forgotten-early.md) Receipts were forgotten early when snapshots were frequent
+- [core3-1](bug-core3-1-quota-stayed-spent-while-idle.md) On a quiet network, a spent quota never came back
+- [core3-2](bug-core3-2-a-board-voided-an-election.md) A board could void an election that it was losing
+- [core3-3](bug-core3-3-full-memory-stopped-payments.md) A co-op's full memory stopped a member's payments
+- [core3-4](bug-core3-4-restarts-in-turn-lose-texts.md) Nodes that restarted in turn lost the texts of posts with receipts
+- [door-1](bug-door-1-a-killed-mirror-lost-warnings.md) A killed mirror lost the warning that keys had changed
+- [door-2](bug-door-2-a-removed-key-kept-hearing.md) A key that had left an account still got its pushes
+- [fulldisk-1](bug-fulldisk-1-full-disks-on-every-node.md) Full disks on every node lost all receipts
+- [history-2](bug-history-2-ready-without-shards.md) A running node without its shards stayed ready
+- [k-1](bug-k-1-every-operator-gives-too-low-an-epoch.md) A rescue in which every operator gives too low an epoch
+- [k-2, k-7, k-4 and k-60](bug-k-2-beyond-a-third.md) Losses once over a third of the disks are gone
+- [k-3](bug-k-3-a-signed-restart-is-final.md) A restart that was signed and dropped can be revived
+- [k-5](bug-k-5-months-of-rent-lapsed.md) Months of rent lapsed for want of room
+- [k-8](bug-k-8-a-text-counted-as-erased-while-a-seat-was-away.md) A text counted as erased while a seat that might hold it was away
+- [k-9](bug-k-9-a-late-disks-list-is-incomplete.md) After a loss of power, a late disk's list of lost actions is incomplete
+- [k-11, k-10, k-55, k-57 and k-61](bug-k-11-what-a-rescue-and-the-move-still-leave.md) What a rescue and the move still leave to people
+- [k-14](bug-k-14-an-unreadable-part-with-a-lost-stripe.md) An unreadable part with a lost stripe was never mended
+- [k-16](bug-k-16-abandoned-blocks-of-version-1.md) A liar could show a receipt of an epoch that a rescue under version 1 had abandoned
+- [k-17 and k-18](bug-k-17-a-forgotten-request.md) A request that the ledger does not remember can be paid again
+- [k-19](bug-k-19-a-liar-hides-the-move.md) A liar who hid the move from version 1 could have a request paid twice
+- [k-20](bug-k-20-rent-under-another-name.md) Rent under another name
+- [k-25](bug-k-25-old-evidence-accuses-an-honest-node.md) Version 1's evidence could accuse an honest node
+- [k-26](bug-k-26-block-time-stays-ahead.md) After clocks ran ahead, block time stays there
+- [k-28](bug-k-28-a-removal-lifts-a-ban.md) A removal can lift a ban that has just been made
+- [k-29](bug-k-29-a-ballot-changed-with-the-keys.md) A voter can change a ballot by changing keys
+- [k-32](bug-k-32-forecasts-before-the-move.md) Before the move, a change of keys was forecast to keep the rent that it ended
+- [k-35](bug-k-35-an-audit-failed-a-sound-page.md) An audit could fail a sound page that was being written
+- [k-42](bug-k-42-retries-keep-starved-nodes-down.md) Retries keep starved nodes down long after the load has fallen
+- [k-44 and k-46](bug-k-44-seeds-whose-history-stood-still.md) Seeds in which motions failed, or a node did not keep up
+- [k-44 and k-45](bug-k-45-repairs-that-waited.md) Repairs and editions that waited, and motions that waited for them
+- [k-52](bug-k-52-a-closed-space-without-its-key-notes.md) A closed space took no more posts once its key notes were gone
+- [k-56](bug-k-56-a-slow-peer-holds-up-the-move.md) One slow peer could hold up a node's move for hours
+- [k-58](bug-k-58-a-rescue-can-be-held-up.md) A rescue can be held up
+- [k-59](bug-k-59-one-bad-checksum.md) One bad checksum made a node distrust its whole disk
+- [k-64](bug-k-64-what-liars-can-make-a-node-hold.md) Among 300 nodes, liars may be able to fill a node's heap
+- [k-66](bug-k-66-too-few-links.md) A node with too few links waits
+- [k-69](bug-k-69-an-archives-first-address.md) A node read an archive only at its name's first address
+- [k-73 and k-76](bug-k-73-stewards-and-thieves.md) What a steward or a thief can still take
+- [k-74, k-75 and k-101](bug-k-74-what-an-old-board-keeps.md) What an old board keeps
+- [k-79](bug-k-79-a-removed-device-in-a-large-space.md) A removed device read on in a large closed space
+- [k-96](bug-k-96-a-lost-proof-of-a-fork.md) The proof of a fork is lost if all who hold it restart
+- [k-103](bug-k-103-a-hoard-signs-for-a-probe.md) The simulator's hoards forged a probe's action
+- [k-106](bug-k-106-a-stale-pid-and-old-rescue-papers.md) A stale `pid` file, and version 1's rescue papers
+- [model-1 to 3](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md) Rents without room, and after an upgrade
+- [operate2-1](bug-operate2-1-lost-actions-hit-other-things.md) After a rescue, resent actions erased another post, voted in another poll and paid another member
+- [operate2-2 and clients2-8](bug-operate2-2-a-folder-keeps-a-given-up-account.md) After a rescue, `commons pay dana` paid a stranger
+- [operate2-3](bug-operate2-3-a-half-paid-run-at-the-move.md) A treasury's half-paid run could not cross the move from version 1
+- [operate3-1](bug-operate3-1-a-failed-repair-wrote-zeros.md) A failed repair wrote zeros over a sound shard
+- [operate3-2](bug-operate3-2-a-bad-sector.md) A bad sector kept a node out for good
+- [operate3-3](bug-operate3-3-a-restart-before-the-vote-on-new-keys.md) A node that restarted before the vote on its new keys stayed out
+- [operate-1](bug-operate-1-prune-before-the-move.md) `prune` locked a node of version 1 out of its network
+- [operate-2](bug-operate-2-an-unpaid-rent-called-paid.md) In the month of the move, an unpaid rent was called paid
+- [operate-3](bug-operate-3-no-new-node-key.md) `coop init --new-node-key` made no key
+- [order-1](bug-order-1-one-poll-halts-all.md) One message from one seat halted every honest node
+- [Leads of order-1](bug-order-leads-relayed-questions-and-carried-proofs.md) Liars could use up an honest relay's ration, and fill events with proofs
+- [outside-1](bug-outside-1-a-formatted-invoice-number.md) A formatted invoice number paid an invoice twice
+- [outside-2](bug-outside-2-a-hidden-worksheet.md) A hidden worksheet was paid in place of the visible one
+- [outside-3](bug-outside-3-a-pay-run-blocked-a-webhook.md) One pay run blocked a webhook
+- [outside-4](bug-outside-4-a-new-address-lost-events.md) A new webhook address lost the waiting events
+- [outside-5](bug-outside-5-postgres-as-people-run-it.md) Two common PostgreSQL set-ups failed
+- [outside-6](bug-outside-6-retry-after-was-ignored.md) `Retry-After` was ignored
+- [outside-7](bug-outside-7-a-webhooks-password.md) A webhook's password was stored, and not sent
+- [outside-8](bug-outside-8-ofx-in-half-hour-zones.md) OFX times were read wrongly in half-hour zones
+- [outside-9](bug-outside-9-escapes-and-dates.md) The command misread escapes and some dates
+- [page-1](bug-page-1-a-request-named-like-an-invoice.md) A request that was named like an invoice was paid from two devices
+- [page-2](bug-page-2-an-invoice-ignored-an-equal-payment.md) Paying an invoice ignored an equal payment
+- [page-3](bug-page-3-one-invoices-amount-in-anothers-field.md) One invoice's typed amount appeared in another's field
+- [page-4](bug-page-4-four-small-faults.md) The page offered what could not be done, and lost a refused post
+- [promises-2](bug-promises-2-a-distant-node-is-needed.md) One slow node and one crash stopped receipts for minutes
+- [review-1](bug-review-1-a-decoy-starves-pulls.md) One liar's decoy stopped all blocks
+- [rules-1](bug-rules-1-the-last-account-leaves.md) Every node halted after a co-op's last account had left
+- [rules-2 and rules-8](bug-rules-2-and-8-a-settled-month-came-back.md) A settled month of rent was owed again
+- [rules-3](bug-rules-3-a-month-paid-again-after-its-mandate.md) A collected month was paid again once its mandate had ended
+- [rules-4 and rules-5](bug-rules-4-and-5-invoices-forgotten-by-chance.md) Invoices and refunds were forgotten by chance
+- [rules-6 and k-22](bug-rules-6-a-due-month-skipped-as-paid.md) A run called a row paid that was still owed
+- [rules-7](bug-rules-7-arrears-under-a-long-name.md) Arrears under a long name could not be paid
+- [rules-9](bug-rules-9-a-frozen-accounts-halt.md) A frozen account's first halt was refused
+- [rules-10](bug-rules-10-a-treasurys-key-named-a-reader.md) A treasury's own key named a reader
+- [Leads from the test of the ledger's rules](bug-rules-leads-closed-accounts.md)
+- [shards-1 and history-1](bug-shards-1-a-newcomer-claimed-what-it-never-fetched.md) A newcomer claimed shards that it never fetched
+- [storage-1](bug-storage-1-a-hung-disk-said-serving.md) A node whose disk hung said that it served
+- [storage-2](bug-storage-2-snapshots-out-of-step.md) After a change of `snapshot-blocks`, no two nodes offered one snapshot
+- [storage-3](bug-storage-3-damaged-lines-were-never-mended.md) Damaged statement lines were logged, and never mended
+- [storage-4](bug-storage-4-a-full-disk-cost-the-ledger.md) A full disk cost a node its ledger
+- [storage-5](bug-storage-5-zeros-in-the-manifest.md) Zeros at the end of RocksDB's manifest passed for damage
+- [storage-6](bug-storage-6-a-hole-in-the-log.md) RocksDB went on after a hole in its log
+- [upgrade-1](bug-upgrade-1-a-slow-clock-blocks-the-outbox.md) In a private network, a device whose clock was an hour behind could never settle an expired action
+- [user-1](bug-user-1-a-first-rent-paid-ahead.md) A first rent that was paid ahead was collected again
+- [user-2](bug-user-2-a-total-became-a-member.md) A register's total became a member, and was paid
