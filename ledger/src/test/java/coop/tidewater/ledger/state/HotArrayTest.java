@@ -15,6 +15,7 @@ import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -32,6 +33,16 @@ class HotArrayTest {
         @Override
         public void encode(Encoder out) {
             out.raw(bytes);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Blob blob && Arrays.equals(bytes, blob.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
         }
     }
 
