@@ -6,4 +6,4 @@
 
 **Fix.** After each such file the store notes the manifest's length, in `INGESTED`. Nothing before that is cut, so those zeros are damage again. A store without the note opens as before.
 
-**Test.** `UnwrittenSectorsTest.zerosOverTheSyncedRecordOfABulkFileAreDamage`, seen to fail without the fix.
+**Test.** `UnwrittenSectorsTest.zerosOverTheSyncedRecordOfABulkFileAreDamage`, seen to fail without the fix. The tester's script passes with and without its trigger.

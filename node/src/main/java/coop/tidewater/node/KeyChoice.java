@@ -8,6 +8,7 @@ import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,6 +21,7 @@ final class KeyChoice {
 
     private final NodeConfig config;
     private Path chosen;
+    private int turns;
     private long patienceMillis = FIRST_PATIENCE_MILLIS;
     private long lookMillis = Long.MAX_VALUE;
 
@@ -45,9 +47,7 @@ final class KeyChoice {
             return false;
         }
         lookMillis = Long.MAX_VALUE;
-        Optional<Path> other = isSeated
-                ? Optional.of(config.keyFile()).filter(file -> !file.equals(chosen))
-                : seatedIn(roster).filter(file -> file.equals(config.keyFile()) || peers <= roster.tolerated());
+        Optional<Path> other = otherThan(running, roster, peers);
         other.ifPresent(file -> {
             chosen = file;
             patienceMillis = PATIENCE_MILLIS;
@@ -55,9 +55,20 @@ final class KeyChoice {
         return other.isPresent();
     }
 
-    private Optional<Path> seatedIn(Roster roster) {
+    private Optional<Path> otherThan(NodeKeys running, Roster roster, int peers) {
         try {
-            return new RetiredKeys(config.keyFile()).seatedIn(roster);
+            boolean isSeated = running.haveASeatIn(roster);
+            if (NodeKeys.read(config.keyFile()).haveASeatIn(roster)) {
+                return isSeated ? Optional.empty() : Optional.of(config.keyFile());
+            }
+            List<Path> others = new RetiredKeys(config.keyFile())
+                    .usable().stream()
+                            .filter(file -> NodeKeys.read(file).haveASeatIn(roster) != isSeated)
+                            .toList();
+            if (others.isEmpty() || peers > roster.tolerated()) {
+                return Optional.empty();
+            }
+            return Optional.of(others.get(isSeated ? turns++ % others.size() : 0));
         } catch (IOException | SetupException perhapsBeingWritten) {
             return Optional.empty();
         }

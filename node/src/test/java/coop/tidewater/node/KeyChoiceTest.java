@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,6 +81,26 @@ class KeyChoiceTest {
         NodeKeys.generate().write(present);
 
         assertThat(nextKeys(afterIt, 0)).isEqualTo(proposed);
+    }
+
+    @Test
+    void oneThatHasRunSinceBeforeTheNewKeysAndMissedTheVoteTriesThem() throws IOException {
+        signWithTheOldKeys();
+        NodeKeys running = NodeKeys.read(retired);
+
+        assertThat(choice.changes(running, beforeTheVote, 0, 0)).isFalse();
+        assertThat(choice.changes(running, beforeTheVote, 0, 600_000)).isTrue();
+        assertThat(choice.config().keyFile()).isEqualTo(present);
+    }
+
+    @Test
+    void oneThatStaysCutOffTriesEveryKeyThatMayHaveBeenVotedIn() throws IOException {
+        signWithTheOldKeys();
+        Path proposed = new RetiredKeys(present).retire();
+        NodeKeys.generate().write(present);
+
+        assertThat(Stream.generate(() -> nextKeys(beforeTheVote, 0)).limit(4))
+                .containsExactly(retired, present, retired, proposed);
     }
 
     private void signWithTheOldKeys() throws IOException {

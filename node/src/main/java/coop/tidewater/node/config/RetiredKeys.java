@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -27,25 +26,18 @@ public record RetiredKeys(Path keyFile) {
         return waiting;
     }
 
-    /**
-     * The file of the keys that have a seat in that roster. Former keys count only if one of them has signed in this folder, or the node may be
-     * running on another machine.
-     */
-    public Optional<Path> seatedIn(Roster roster) throws IOException {
-        if (NodeKeys.read(keyFile).haveASeatIn(roster)) {
-            return Optional.of(keyFile);
-        }
-        Optional<Path> seated = Optional.empty();
-        boolean hasRunHere = false;
-        for (Path file : waiting()) {
-            NodeKeys keys = NodeKeys.read(file);
-            LastSigned signed = LastSigned.read(file, keys.nodeKey().publicKey());
-            hasRunHere |= signed.hasRunIn(0) && !signed.isNew();
-            if (keys.haveASeatIn(roster)) {
-                seated = Optional.of(file);
+    /** The present keys' file, and the former ones if one of them has signed in this folder. If none has, the node may be running on another machine. */
+    public List<Path> usable() throws IOException {
+        List<Path> waiting = waiting();
+        for (Path file : waiting) {
+            LastSigned signed =
+                    LastSigned.read(file, NodeKeys.read(file).nodeKey().publicKey());
+            if (signed.hasRunIn(0) && !signed.isNew()) {
+                return Stream.concat(Stream.of(keyFile), waiting.stream().sorted())
+                        .toList();
             }
         }
-        return hasRunHere ? seated : Optional.empty();
+        return List.of(keyFile);
     }
 
     private List<Path> waiting() throws IOException {
