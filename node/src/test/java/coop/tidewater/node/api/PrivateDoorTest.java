@@ -30,6 +30,8 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.replica.host.AdmissionPolicy;
+import coop.tidewater.replica.host.Submission;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -282,6 +284,22 @@ class PrivateDoorTest {
                                 node.network, ANN, KEY.publicKey(), number, Action.NO_EXPIRY, post, GATEWAY::sign))
                         .map(forged -> ScriptedNode.failureOf(stranger.submit(Action.of(forged.bareBytes())))
                                 .problem())
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void norDoesANodeThatTakesNoActionsTellAForger() {
+        Action paid = done(ANN, new Operation.Transfer(BEN, 1));
+        NodeClient stranger = transport.connect(endpoint, new Verifier(node.network));
+        Operation theft = new Operation.Transfer(EVE, 1);
+        node.admission = AdmissionPolicy.OPEN.unless(Submission.OVERLOADED);
+
+        assertThat(Stream.of(paid.number(), paid.number() + 1)
+                        .map(number -> Action.create(
+                                node.network, ANN, KEY.publicKey(), number, Action.NO_EXPIRY, theft, GATEWAY::sign))
+                        .map(forged ->
+                                ScriptedNode.failureOf(stranger.submit(forged)).problem())
                         .distinct())
                 .hasSize(1);
     }

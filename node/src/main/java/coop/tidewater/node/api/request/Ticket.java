@@ -43,9 +43,15 @@ public record Ticket(
         caller.readFromArchives(this);
     }
 
-    /** Every answer of this node's own passes here, so none reaches a visitor who may not have it. */
+    /** Every answer of this node's own is screened, so none reaches a visitor who may not have it. */
     public void answer(Response response) {
         caller.answer(this, screened(response));
+    }
+
+    /** @param toAForger what takes its place if it is withheld for the action's bad signature */
+    public void answer(Response response, Problem toAForger) {
+        Response shown = screened(response);
+        caller.answer(this, Problem.BADLY_SIGNED.equals(shown) ? toAForger : shown);
     }
 
     private Response screened(Response response) {

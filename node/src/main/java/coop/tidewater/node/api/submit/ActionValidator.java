@@ -75,7 +75,7 @@ public final class ActionValidator {
                 // A node that lags passes actions on, but says nothing that rests on its old state.
                 answer.map(said -> status.isServing() ? said : Reads.notReady(status))
                         .ifPresentOrElse(
-                                said -> reads.answerOrPassOn(ticket, said),
+                                said -> answerUnchecked(ticket, incoming, said),
                                 () -> (hasPassed ? passed : unchecked)
                                         .add(new PendingActions.Arrival(action, incoming, ticket)));
             } catch (MalformedException e) {
@@ -103,6 +103,16 @@ public final class ActionValidator {
                     }
                     return nanos;
                 });
+    }
+
+    /** A node that takes no actions refuses an open forgery unchecked. Any other must hear the same, or it tells of the account. */
+    private void answerUnchecked(Ticket ticket, IncomingAction incoming, Response said) {
+        Submission verdict = host.admission().judge(incoming);
+        if (verdict == Submission.TAKEN || Reads.SKIPPED.equals(said)) {
+            reads.answerOrPassOn(ticket, said);
+        } else {
+            ticket.answer(said, PendingActions.refusal(verdict));
+        }
     }
 
     /** All that can be checked without the state, before an action is relayed. */

@@ -1,0 +1,9 @@
+# k-93: A forger learns which numbers an account has used
+
+**Found by** reading, in [675](675-three-faults-of-a-private-door.md) for a node that has skipped blocks. A search for the same mistake found it in any node that takes no actions.
+
+**A node that takes no actions (mended).** It refuses an open action before it checks the signature. So a forgery with a free number heard *overloaded*, and one with a used number or a spent quota *badly signed*. Now both hear the refusal, and no further signature is checked. `PrivateDoorTest.norDoesANodeThatTakesNoActionsTellAForger` failed before. It was not tried on separate processes, and the two answers still differ in their time.
+
+**A node that has skipped blocks (open).** It says "its number is used, ask another" before it checks the signature. Screening that like the other answers was reasoned, and not built. The node cannot tell a stranger's key from one that has left the account, so it would say *wrong key* of an applied action, such as a rotation that is sent again. It would have to say "ask another" to every unknown key for as long as it lacks receipts. No test shows this.
+
+**Salts from the move (open).** An account with no line since the move has a salt that a copy of version 1's state gives away. Not tried, and no test shows it.
