@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A co-op's mirror of a private network. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
 @Timeout(400)
@@ -127,7 +126,6 @@ class MirrorTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-clients2-5-a-new-mirror-lacks-closed-accounts.md")
     void aNewMirrorHasTheClosedAccounts(@TempDir Path folder) throws Exception {
         var tables = new MirroredTables(folder.resolve("books.db").toString());
         try (var network = new SmallNetwork(folder, true)) {

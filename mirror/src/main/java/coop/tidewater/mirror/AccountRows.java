@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -63,6 +64,9 @@ final class AccountRows {
 
     /** Up to which the entries are taken. */
     private volatile long position;
+
+    /** Once is enough for each start: the feed shows what closes later. */
+    private boolean hasAskedForSearch;
 
     AccountRows(
             LedgerClient client,
@@ -245,6 +249,10 @@ final class AccountRows {
         if (first == 0) {
             refreshes.ask(new Refresh(Refresh.Of.ROLL, 0));
         }
+        if (!hasAskedForSearch && scope instanceof MirrorScope.OfCoop) {
+            hasAskedForSearch = true;
+            refreshes.ask(new Refresh(Refresh.Of.SEARCH, 0));
+        }
         List<Long> accounts = database.select(
                 "select account from accounts where account >= ? order by account limit ?",
                 row -> row.getLong(1),
@@ -260,6 +268,22 @@ final class AccountRows {
             return () -> {
                 part.entries().forEach(listed -> follow(listed.getKey(), position));
                 part.next().ifPresent(next -> refreshes.ask(new Refresh(Refresh.Of.ROLL, next)));
+            };
+        };
+    }
+
+    Refresh.Read search(long first) {
+        var search = new AccountSearch(client, ((MirrorScope.OfCoop) scope).coop(), refreshes::giveWayToTheFeed);
+        return () -> {
+            AccountSearch.Part part = search.from(first);
+            return () -> {
+                // One may have moved away during the search.
+                var left = Set.copyOf(database.select(
+                        "select account from accounts where left_position is not null", row -> row.getLong(1)));
+                part.accounts().stream()
+                        .filter(account -> !left.contains(account))
+                        .forEach(account -> follow(account, position));
+                part.next().ifPresent(next -> refreshes.ask(new Refresh(Refresh.Of.SEARCH, next)));
             };
         };
     }

@@ -143,6 +143,7 @@ final class MirrorWriter implements AutoCloseable {
         long subject = refresh.subject();
         return switch (refresh.kind()) {
             case ROLL -> accounts.readRoll(subject);
+            case SEARCH -> accounts.search(subject);
             case ACCOUNT -> accounts.readAccount(subject);
             case LINES -> accounts.readLines(subject, refresh.detail());
             case CLAIMS -> claims.readClaims(subject, refresh.detail());

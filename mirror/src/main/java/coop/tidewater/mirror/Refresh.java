@@ -7,6 +7,8 @@ record Refresh(Refresh.Of kind, long subject, String detail) {
     enum Of {
         /** The accounts in scope, from the subject on. */
         ROLL,
+        /** The same with a co-op's closed accounts, which takes far more reads. */
+        SEARCH,
         ACCOUNT,
         /** The detail is the debtor, or empty for all. */
         CLAIMS,
