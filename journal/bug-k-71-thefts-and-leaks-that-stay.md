@@ -1,6 +1,6 @@
 # k-71 and others: Thefts, leaks and floods that stay
 
-All were known from earlier reviews and tests. What follows was reasoned, and no fix was run. None but k-78 has a test that is expected to fail.
+All were known from earlier reviews and tests. What follows was reasoned, and no fix was run. Only k-78 and k-81 (in `PrivateDoorTest`) have a test that is expected to fail.
 
 | Id | What stays | Why |
 |---|---|---|
@@ -12,7 +12,7 @@ All were known from earlier reviews and tests. What follows was reasoned, and no
 | k-82 | Without TLS an eavesdropper reads along | A browser needs a certificate that a node cannot make for itself. The Java library could pin the node's key, which would be a new feature |
 | k-83 | Actions that take no position cost no quota | They leave no trace that nodes could agree on. Each node's door already counts them against the account. Not tried |
 | k-87 | A long answer in JSON holds the clients' thread | `Router` would have to build it on a pool, with its memory counted meanwhile. Possible, and not built. By default only operators and trusted readers get blocks, but anyone gets the rosters |
-| k-80, k-84 to k-86, k-88 to k-92, k-94, k-95 | Floods, small leaks and nuisances | Not tried, for lack of time |
+| k-84 to k-86, k-88 to k-92, k-94, k-95 | Floods, small leaks and nuisances | Not tried, for lack of time |
 
 **Who may do what.** `WhoMayActTest` tries 45 kinds of action in nine standings, with model-labelled expectations. They were written before its first run, from the manual, but after a reading of most of the rules, which settled the cells where the manual is silent. It found no hole. Two cells differed, where the ledger is stricter: a voter that has become a treasury can neither vote nor call an election. The manual now says so.
 

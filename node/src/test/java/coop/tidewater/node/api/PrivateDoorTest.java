@@ -13,7 +13,10 @@ import coop.tidewater.client.ReadingKeys;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.node.api.json.Json;
+import coop.tidewater.node.api.privacy.Audience;
+import coop.tidewater.node.api.privacy.Permissions;
 import coop.tidewater.node.api.privacy.Privacy;
+import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -51,6 +54,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that shows each thing only to those whose it is. */
 @Timeout(120)
@@ -302,6 +306,28 @@ class PrivateDoorTest {
                                 ScriptedNode.failureOf(stranger.submit(forged)).problem())
                         .distinct())
                 .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-k-93-a-forger-learns-used-numbers.md", withExceptions = AssertionError.class)
+    void norDoesOneThatHasSkippedBlocks() {
+        Action forged = Action.sign(node.network, ANN, GATEWAY, 0, new Operation.Transfer(EVE, 1));
+
+        assertThat(new Permissions(node.ledger, 0, PRIVATE)
+                        .stranger()
+                        .screen(new Audience.Sender(forged.toItem()), Reads.SKIPPED))
+                .isNotEqualTo(Reads.SKIPPED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-k-71-thefts-and-leaks-that-stay.md", withExceptions = AssertionError.class)
+    void aKeyThatIsBeingRemovedReadsNoStatement() {
+        SigningKey stolen = SigningKey.generate();
+        done(ANN, new Operation.AddKey(NewKey.forRotation(stolen, ANN)));
+        done(ANN, new Operation.Vote(ANN, new Motion.Revoke(stolen.publicKey())));
+
+        assertThat(statusOf("accounts/0/statement", Optional.of(passOf(ANN, stolen))))
+                .isEqualTo(403);
     }
 
     @Test
