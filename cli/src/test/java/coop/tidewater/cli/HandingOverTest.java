@@ -91,20 +91,39 @@ class HandingOverTest {
     @Test
     void aNewMemberReadsWhatWasSealedForHerInvitation() throws IOException {
         try (var network = new SmallNetwork(folder, true)) {
-            String link = network.succeeds("link invite Erin --as steward")
-                    .lines()
-                    .filter(line -> line.contains(SharedLink.MARK))
-                    .findFirst()
-                    .orElseThrow()
-                    .strip();
-            String erin = AccountName.of(((SharedLink.Invitation) SharedLink.parse(link)).account());
-            network.succeeds("pay " + erin + " 20 --reference Welcome --as alice");
+            String link = invitationWithAReference(network);
 
             network.succeeds("link join " + link + " erin");
 
             keepOnly("erin", network);
             assertThat(network.succeeds("statement erin")).contains("Welcome");
         }
+    }
+
+    @Test
+    void sheJoinsThoughThatCannotBeHandedOverYetAndARepeatDoesIt() throws IOException {
+        try (var network = new SmallNetwork(folder);
+                var liar = FalseNode.refusingPosts(network, _ -> true, Problem.Code.FORBIDDEN)) {
+            String join = "link join " + invitationWithAReference(network) + " erin";
+
+            assertThat(network.succeeds(join + " --node " + liar.listen())).contains("speaks for");
+            network.succeeds(join);
+
+            keepOnly("erin", network);
+            assertThat(network.succeeds("statement erin")).contains("Welcome");
+        }
+    }
+
+    private static String invitationWithAReference(SmallNetwork network) {
+        String link = network.succeeds("link invite Erin --as steward")
+                .lines()
+                .filter(line -> line.contains(SharedLink.MARK))
+                .findFirst()
+                .orElseThrow()
+                .strip();
+        String erin = AccountName.of(((SharedLink.Invitation) SharedLink.parse(link)).account());
+        network.succeeds("pay " + erin + " 20 --reference Welcome --as alice");
+        return link;
     }
 
     private static Wallet keepOnly(String name, SmallNetwork network) throws IOException {

@@ -18,6 +18,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /** What members hand each other as a link or a QR code. All of it is after the {@code #}, so the page's host never sees it. */
 public sealed interface SharedLink {
@@ -96,6 +98,11 @@ public sealed interface SharedLink {
          * is safe to call it again with the same key.
          */
         public boolean accept(LedgerClient client, SigningKey key) {
+            return accept(client, key, _ -> {});
+        }
+
+        /** @param onReferencesLeft is told why the key was not given the references that were sealed for the link. A repeat tries that again */
+        public boolean accept(LedgerClient client, SigningKey key, Consumer<CompletionException> onReferencesLeft) {
             client.readAs(account, key);
             if (hasOnly(client, ticket)) {
                 Member member = client.member(account, ticket).join();
@@ -109,10 +116,14 @@ public sealed interface SharedLink {
             // rotation.
             client.readAs(account, ticket);
             client.readAs(account, key);
-            new SealedReferences(client, account)
-                    .handOver(
-                            key.publicKey(),
-                            share -> client.member(account, key).join().sign(share));
+            try {
+                new SealedReferences(client, account)
+                        .handOver(
+                                key.publicKey(),
+                                share -> client.member(account, key).join().sign(share));
+            } catch (CompletionException failure) {
+                onReferencesLeft.accept(failure);
+            }
             return true;
         }
 
