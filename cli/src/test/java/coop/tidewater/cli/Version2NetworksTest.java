@@ -85,6 +85,13 @@ class Version2NetworksTest {
         try (LedgerClient client =
                 wallet.clientOf(wallet.network(), Patience.STANDARD.givingUpAfter(Duration.ofMinutes(1)))) {
             for (ReceiptFile receipt : given) {
+                // From that moment on, the first actions are older than a node finds by their ids.
+                if (moment.compareTo(Moment.SHARDS_ONLY) < 0 || moment == Moment.MOVED) {
+                    assertThat(client.submit((Action) receipt.transaction())
+                                    .join()
+                                    .inclusion())
+                            .isEqualTo(receipt.receipt().inclusion());
+                }
                 assertThat(Fate.of(client, (Action) receipt.transaction()))
                         .isInstanceOfSatisfying(
                                 Fate.Applied.class,
