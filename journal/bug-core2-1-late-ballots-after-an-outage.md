@@ -7,11 +7,11 @@
 **Fix.** An event carries nothing if its sources are over 2 s older than those of the node's last three events were (`Backdating`). Ages are compared with each other, and not with a fixed limit, since a node whose clock is fast would otherwise never carry anything.
 The rule for a block's time is unchanged, so this needs no new version.
 
-**That was not enough,** as a tester of the fix showed. A node that had just started took an age of zero for usual, so with a slow clock it carried at once. Its first six events are now empty.
+**That was not enough,** as a tester of the fix showed. A node that had just started took an age of zero for usual, so with a slow clock it carried at once. If it starts into a stall, its first six events are now empty.
 Three were too few: a dead node's old clock counts for four rounds, and with the slow one it made the median. Ages are also taken by the steady clock, which cannot be set back.
 
 **Test.** `BackdatingTest.afterAnOutage` and `evenIfAllRestartAndOneHasASlowClock` fail without their fixes. `aNodeWhoseClockIsFastStillCarries` holds the other side.
 
-**Cost.** A node's first six events after a start are empty, and one to three after a stall.
+**Cost.** After a stall one to three of a node's events are empty, or six if it has restarted. Six after every start left a backlog that failed `ReturnIntoAnOverloadTest`.
 
 **Left.** A Byzantine node can still put a late action into the round that stalled. So can a node that ran through the stall, if those that stay down and those with slow clocks are together half of the roster.

@@ -18,7 +18,7 @@ import java.util.Queue;
  * what was signed after a deadline would pass for earlier.
  *
  * <p>Such a round shows by the age of its sources. This node's own clock may be wrong, so the age is held against that of its last few
- * events' sources, and its first few after a start are empty. Rounds that stay slow thus leave only a few events empty too.
+ * events' sources, and after a start into a stall its first few are empty. Rounds that stay slow thus leave only a few events empty too.
  */
 public final class Backdating {
     /** By both clocks, since the one can be set back, and the other stops while the machine sleeps. */
@@ -35,7 +35,7 @@ public final class Backdating {
     private final Certifier certifier;
     private final Clock clock;
     private final Queue<Age> lastAges = new ArrayDeque<>();
-    private long events;
+    private long emptyEventsLeft;
 
     public Backdating(Hashgraph graph, Certifier certifier, Clock clock) {
         this.graph = graph;
@@ -45,14 +45,19 @@ public final class Backdating {
 
     public void inheritFrom(Backdating earlier) {
         lastAges.addAll(earlier.lastAges);
-        events = earlier.events;
+        emptyEventsLeft = earlier.emptyEventsLeft;
+    }
+
+    /** The node is about to sign for the first time, in a network that has stood still since it started. */
+    void startsIntoAStall() {
+        emptyEventsLeft = certifier.certified().height() == 0 ? 0 : EMPTY_AFTER_A_START;
     }
 
     /** To be asked once for each own event. */
     boolean threatens(long round, List<EventRef> parents) {
         long beganMillis = beganMillis(round, parents);
         var age = new Age(clock.wallMillis() - beganMillis, clock.nowMillis() - beganMillis);
-        boolean threatens = events++ < EMPTY_AFTER_A_START || lastAges.stream().anyMatch(age::isFarAbove);
+        boolean threatens = emptyEventsLeft-- > 0 || lastAges.stream().anyMatch(age::isFarAbove);
         lastAges.add(age);
         if (lastAges.size() > TIMELY_ROUNDS) {
             lastAges.remove();

@@ -54,9 +54,9 @@ final class Arrivals {
     }
 
     /** Whether some creator's events have just stopped coming, as they do while its connection waits for a dropped packet. */
-    boolean hasAnyFaltered() {
+    boolean hasAnyFalteredBelow(long round) {
         return IntStream.range(0, slots.length)
-                .filter(creator -> slots[creator] >= 0)
+                .filter(creator -> slots[creator] >= 0 && Slot.roundOf(slots[creator]) < round)
                 .mapToLong(creator -> clock.nowMillis() - millis[creator])
                 .anyMatch(quietMillis -> quietMillis > LATE_MILLIS && quietMillis < STUCK_MILLIS);
     }

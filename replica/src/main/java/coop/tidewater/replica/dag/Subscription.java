@@ -17,19 +17,20 @@ import coop.tidewater.replica.peers.LinkEstimate;
  * merely distant goes on listening until the floor should have passed its gap, and never stops for good.
  */
 public final class Subscription {
-    /** What the echoes show. */
+    /** What the echoes and the events show. */
     public enum Link {
         PROMPT,
-        /** They are late, but no later than usual, or the events keep up all the same. */
+        /** All comes late, but whole. */
         DISTANT,
         CONGESTED;
 
-        /** @param areEventsComing those of a supermajority, up to the round that peers have certified */
-        public static Link of(LinkEstimate link, boolean areEventsComing) {
+        /** Any one sign of congestion also shows on a distant link, so it takes two. */
+        public static Link of(LinkEstimate link, boolean areEventsBehind, boolean hasAnyFaltered) {
             if (!link.isLagging()) {
                 return PROMPT;
             }
-            return link.isCongested() && !areEventsComing ? CONGESTED : DISTANT;
+            int signs = (link.isCongested() ? 1 : 0) + (areEventsBehind ? 1 : 0) + (hasAnyFaltered ? 1 : 0);
+            return signs >= 2 ? CONGESTED : DISTANT;
         }
     }
 
