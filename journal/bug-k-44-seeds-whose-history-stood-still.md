@@ -9,7 +9,7 @@
 | 3015024 | No period was ever sealed. The node that the message names kept up: it was only a round behind at the last look | Two of four seats' holds waited behind long posts, which the simulator had put into their queues past the limit on peers' batches |
 
 **Fixes.** Version 3 reviews periods by height while the time stands still (`ShardHoldersTest`). But every seed was founded in version 2, so 7100723 still failed, and no seed tried any rule of version 3 unless it upgraded.
-A simulated network is now founded in the newest version, as a real one is, unless its plan has an upgrade.
+A fresh seed's network is now founded in the newest version, as a real one is, unless its plan has an upgrade. Scripted tests and scenarios stay in version 2, since another genesis is in effect another seed.
 
 A node's own holds and proofs now go ahead of peers' batches. `MempoolTest.itsOwnHoldsDoNotWaitBehindPeersBatches` fails without that. A real node's queue is bounded, so there the wait was short.
 

@@ -10,8 +10,9 @@ import java.util.stream.Stream;
  *
  * @param founders the nodes below this number have seats in the genesis
  * @param motions are taken one after another, none before its time
+ * @param foundingVersion is in the genesis, so it changes every ticket of a run
  */
-record Membership(int founders, Genesis.Discipline discipline, List<Motion> motions) {
+record Membership(int founders, Genesis.Discipline discipline, List<Motion> motions, int foundingVersion) {
     enum Kind {
         /** Under new keys. */
         ADMIT,
@@ -25,16 +26,22 @@ record Membership(int founders, Genesis.Discipline discipline, List<Motion> moti
 
     record Motion(long micros, Kind kind, int node) {}
 
-    /** The newest, as for a real network, unless this one is to be upgraded. */
-    int foundingVersion() {
-        return motions.stream().anyMatch(motion -> motion.kind() == Kind.UPGRADE) ? Version.oldest() : Version.newest();
+    Membership(int founders, Genesis.Discipline discipline, List<Motion> motions) {
+        this(founders, discipline, motions, Version.oldest());
+    }
+
+    /** As a real network is founded, unless this one is to be upgraded. */
+    Membership inTheNewestVersion() {
+        boolean upgrades = motions.stream().anyMatch(motion -> motion.kind() == Kind.UPGRADE);
+        return upgrades ? this : new Membership(founders, discipline, motions, Version.newest());
     }
 
     Membership with(List<Motion> more) {
         return new Membership(
                 founders,
                 discipline,
-                Stream.concat(motions.stream(), more.stream()).toList());
+                Stream.concat(motions.stream(), more.stream()).toList(),
+                foundingVersion);
     }
 
     static Membership of(int nodes, Genesis.Discipline discipline) {

@@ -133,8 +133,14 @@ final class RandomPlan {
                 faultWindows,
                 0,
                 dice.chance(0.2) ? 0.5 : 0,
-                lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1)
-                        .with(isPaced ? upkeep.motions(liars) : List.of()));
+                founded(
+                        edition,
+                        lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1)
+                                .with(isPaced ? upkeep.motions(liars) : List.of())));
+    }
+
+    private static Membership founded(Edition edition, Membership drawn) {
+        return edition == Edition.NEWEST ? drawn.inTheNewestVersion() : drawn;
     }
 
     /** Any number of disks may be full. A rotten one counts among the faulty. */
