@@ -8,4 +8,4 @@
 | model-2 | A rent is held while the quota is full. The landlord cannot forgive a month that was over before then. | `DebtBook.isUnconfirmed` did not read the note of its last month. |
 | model-3 | A month is paid and its mandate cancelled under version 2. After the upgrade, a sealed transfer pays it again. | `Collected.hasBesides` passes over version 2's marks, which name no recipient. |
 
-**model-3 is open,** and its seed is expected to fail. Such a mark hashes the name with the recipient, and a sealed transfer hides the name. So the only fix is to refuse all of that account's sealed references, to anybody, until the month is over. That was not built. By reading, our clients find the rent's name among the last 1,000 lines of the statement and leave it plain, and the ledger then refuses the payment.
+**model-3 is open,** and its seed is expected to fail. Such a mark hashes the name with the recipient, and a sealed transfer hides the name. So the only fix is to refuse all of that account's sealed references, to anybody, until the month is over. That was not built. By reading, our clients find the rent's name among the last 1,000 lines of the statement and leave it plain, and the ledger then refuses the payment. A forgiven month has no line, though, and on four real nodes `commons pay` did pay one.

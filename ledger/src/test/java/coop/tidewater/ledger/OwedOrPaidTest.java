@@ -468,6 +468,29 @@ class OwedOrPaidTest {
                 .isEqualTo(DONE);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "bug-model-4: any larger part passes for an equal one",
+            withExceptions = AssertionError.class)
+    void aPartThatIsOwedIsNotCalledPaid() {
+        grant("Rent", 30, JANUARY);
+        perform(TENANT, new Operation.PayRequest(LANDLORD, 10, "Rent", town.nowMillis() / 1000));
+        byHand(20, "Rent");
+        passUntil(FEBRUARY);
+        byHand(20, "Rent");
+
+        assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 10, "Rent", town.nowMillis() / 1000)))
+                .isNotEqualTo(ALREADY_PAID);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-model-4-and-6: only the tenant has the note", withExceptions = AssertionError.class)
+    void aLandlordSeesWhatIsOwedOfARentHeldWithoutRoom() {
+        holdTwoYearsWithoutRoom();
+
+        assertThat(leftToLandlord()).isEqualTo(24 * 200);
+    }
+
     private void becomeTreasury() {
         vote(new Motion.Appoint(Board.ofOfficers(trustees(5, 6), 2)));
     }
