@@ -26,3 +26,30 @@ test("a program that is stopped, or started twice at once, pays once", async ({ 
   expect((await ann.state())?.balance).toBe(880n);
   expect(start().stored()).toEqual([]);
 });
+
+test("the library and the command seal a payment to a landlord whose rent was forgiven and has ended", async ({
+  town,
+}, info) => {
+  const [ann, landlord] = [await town.enrol(), await town.enrol()];
+  await ann.rentsFrom(landlord, "Rent", 50n);
+  await town.network.commons(
+    "claim",
+    "forgive",
+    ann.number,
+    "Rent",
+    "--month",
+    new Date().toLocaleDateString("sv").slice(0, 7),
+    "--as",
+    landlord.keyName,
+  );
+  await ann.votes({ kind: "cancel", name: "Rent" });
+  const outbox = new Outbox(ann, new FolderStore(info.outputPath("outbox")));
+  const pay = (reference: string) =>
+    outbox.act({ kind: "transfer", recipient: landlord.account, amount: 7n, reference });
+  expect((await pay("Eggs")).action.operation.kind).toBe("sealedTransfer");
+  expect((await ann.state())?.balance).toBe(993n);
+  expect((await pay("rent")).action.operation.kind).toBe("transfer");
+  await town.network.settle();
+  const said = await town.network.commons("pay", landlord.number, "3", "--reference", "Milk", "--as", ann.keyName);
+  expect(said).toContain("done");
+});

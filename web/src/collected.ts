@@ -26,6 +26,12 @@ const marksOf = ({ collected }: Payer, month: bigint) =>
     .filter((mark) => month === collected.month - (mark & EARLIER ? 1n : 0n))
     .map((mark) => mark & ~EARLIER) ?? [];
 
+/** The first three bytes, in hexadecimal, of the mark of each name under which it has settled a rent to that recipient. */
+export const settledNamesOf = ({ collected }: Payer, recipient: bigint) =>
+  (collected?.marks ?? [])
+    .filter((mark) => mark >> RECIPIENT_SHIFT === recipient + 1n)
+    .map((mark) => (mark % FOLDED).toString(16).padStart(6, "0"));
+
 /** A mandate that is not due may also have yet to begin. */
 export const hasPaidMonth = (payer: Payer, rent: Monthly, month: bigint) =>
   rent.nextMonth > month && marksOf(payer, month).some((mark) => isOf(mark, rent));

@@ -3,6 +3,7 @@ import { accessOf } from "./access.ts";
 import { MAX_OTHER_NAMES, type Operation, salted } from "./actions.ts";
 import { markOf } from "./claims.ts";
 import type { Client } from "./client.ts";
+import { settledNamesOf } from "./collected.ts";
 import { Dues } from "./dues.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
@@ -14,7 +15,7 @@ import { ReferenceReader, SECRETS_PER_SHARE, SharedSecrets, type Unsealed } from
 import { monthliesOf } from "./rent-by-hand.ts";
 import type { Account } from "./state.ts";
 import { rowsBefore } from "./statement.ts";
-import { MAX_VARINT } from "./wire.ts";
+import { fromHex, MAX_VARINT, toHex } from "./wire.ts";
 
 /** An invoice that is paid has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
 const SEARCHED_LINES = 1_000;
@@ -55,7 +56,13 @@ export async function otherNamesOf(
   }
   const byFolded = new Map(names.map((name) => [foldName(name), name]));
   if (byFolded.has(foldName(transfer.reference ?? ""))) return undefined;
-  return [...byFolded.values()].slice(0, MAX_OTHER_NAMES).map(markOf);
+  // A rent that was forgiven and has ended is in no list and on no line.
+  const settled = new Set(settledNamesOf(own, recipient));
+  const beginningOf = (name: string) => toHex(markOf(name)).slice(0, 6);
+  if (settled.has(beginningOf(transfer.reference ?? ""))) return undefined;
+  for (const name of byFolded.values()) settled.delete(beginningOf(name));
+  const unnamed = [...settled].map((beginning) => fromHex(beginning.padEnd(16, "0")));
+  return [...[...byFolded.values()].map(markOf), ...unnamed].slice(0, MAX_OTHER_NAMES);
 }
 
 /** Whether an `Outbox` would leave its reference plain. */

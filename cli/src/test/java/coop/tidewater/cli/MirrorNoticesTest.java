@@ -215,6 +215,22 @@ class MirrorNoticesTest {
     }
 
     @Test
+    void twoUsersAtOneAddressBothHear(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var hook = new Mock()) {
+            String both = "--webhook http://books:one@%s --webhook http://audit:two@%s"
+                    .formatted(hook.authority, hook.authority);
+            once(both);
+            network.succeeds("pay bob 1 --as alice");
+            once(both);
+            assertThat(hook.calls.stream()
+                            .map(call -> call.headers.getFirst("authorization"))
+                            .distinct())
+                    .hasSize(2);
+        }
+    }
+
+    @Test
     void aPayRunComesInSmallCalls(@TempDir Path folder) throws Exception {
         try (var _ = start(folder);
                 var hook = new Mock()) {

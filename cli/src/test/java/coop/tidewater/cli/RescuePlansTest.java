@@ -27,6 +27,8 @@ import coop.tidewater.node.rescue.LogAheadOfLedger;
 import coop.tidewater.node.rescue.Rescue;
 import coop.tidewater.node.rescue.ToldEpoch;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -38,6 +40,7 @@ import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -806,10 +809,10 @@ class RescuePlansTest {
     private void rescueWithoutAChangeOfRoster() throws IOException {
         Folders.delete(folder.resolve("net"));
         copy(folder.resolve("sound"), folder.resolve("net"));
-        describeAgain(LIAR);
+        proposeAgain(LIAR);
         whileRunning(
                 List.of(
-                        "roster replace @descriptor --as operator3",
+                        "send @proposal",
                         "roster approve 0 --as operator0",
                         "roster approve 0 --as operator1",
                         newPayment(),
@@ -1100,15 +1103,23 @@ class RescuePlansTest {
         assertThat(whileRunning(List.of(newPayment(), "space read 0"), HONEST)).contains(POST);
     }
 
-    private void describeAgain(int id) throws IOException {
+    /** It begins an epoch with the same seats. The command would refuse to propose that. */
+    private void proposeAgain(int id) throws IOException {
         NodeKeys next = NodeKeys.read(node(id).keyFile());
         Seat old = NodeConfig.read(node(id).configFile()).readGenesis().roster().seat(id);
         var seat =
                 new Seat(id, next.nodeKey().publicKey(), next.blockKey().publicKey(), old.operatorKey(), old.address());
-        HexFile.write(
-                folder.resolve("descriptor"),
-                "",
-                new Candidate(seat, next.blockKey().provePossession())::encode);
+        var wallet = new Wallet(folder.resolve("net"));
+        Wallet.Key operator = wallet.key("operator" + id);
+        Action proposal = Action.sign(
+                wallet.network().id(),
+                4 + id, // The operators follow the four members.
+                operator.secret(),
+                0,
+                System.currentTimeMillis() + 300_000,
+                new Operation.Propose(
+                        new Change.Replace(new Candidate(seat, next.blockKey().provePossession()))));
+        Files.writeString(folder.resolve("proposal"), HexFormat.of().formatHex(proposal.bytes()));
     }
 
     private void leaveTheLastCertificatesToTheLiar() throws IOException {

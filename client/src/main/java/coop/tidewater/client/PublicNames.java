@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.action.SealedTransfer;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** Tells the references that must not be sealed: the ledger counts a payment for a rent or an invoice only by its plain name. It blocks. */
 public final class PublicNames {
@@ -33,9 +35,16 @@ public final class PublicNames {
                 .map(ClaimKey::markOf)
                 .distinct()
                 .toList();
-        return marks.contains(ClaimKey.markOf(reference))
+        // A rent that was forgiven and has ended is in no list and on no line.
+        Collected settled = reading.value().orElseThrow().collected();
+        long own = ClaimKey.markOf(reference);
+        return marks.contains(own)
+                        || !settled.namesBesides(recipient, List.of(own))
+                                .equals(settled.namesBesides(recipient, List.of()))
                 ? Optional.empty()
-                : Optional.of(marks.stream().limit(SealedTransfer.MAX_NAMES).toList());
+                : Optional.of(Stream.concat(marks.stream(), settled.namesBesides(recipient, marks).stream())
+                        .limit(SealedTransfer.MAX_NAMES)
+                        .toList());
     }
 
     /** It reads them all, since asking for one name's hash would let a node guess it. */

@@ -24,7 +24,8 @@ record Webhook(URI address) {
 
     /** A new password leaves it as it is. */
     String name() {
-        long mark = Hash.of(new Encoder().text(withoutUser())).first();
+        long mark = Hash.of(new Encoder().text(address.toString().replaceFirst("^(https?://[^/?#:]*):[^/?#]*@", "$1@")))
+                .first();
         return address.getHost() + "#" + HexFormat.of().toHexDigits(mark);
     }
 

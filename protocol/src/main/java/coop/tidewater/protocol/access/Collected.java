@@ -61,6 +61,17 @@ public record Collected(long month, List<Long> marks) {
                         && names.stream().noneMatch(name -> mark == markOf(name, recipient)));
     }
 
+    /** What {@link #hasBesides} still lacks beside those names' marks: the beginning of each other one, filled up with zeros. */
+    public List<Long> namesBesides(long recipient, List<Long> names) {
+        return marks.stream()
+                .map(mark -> mark & ~EARLIER)
+                .filter(mark -> recipientOf(mark) == recipient
+                        && names.stream().noneMatch(name -> mark == markOf(name, recipient)))
+                .map(mark -> mark << (Long.SIZE - HASH_BITS))
+                .distinct()
+                .toList();
+    }
+
     public boolean hasRoomIn(long settled) {
         return marksOf(settled).size() < MAX_MARKS_OF_MONTH;
     }
