@@ -656,11 +656,14 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [920](920-a-verdict-for-every-known-bug.md) A verdict for every known bug
 - [921](921-what-the-fixes-cost.md) What the fixes cost at the peak
 - [attack1-2](bug-attack1-2-a-cut-manifest-dropped-a-table.md) Cutting a damaged manifest dropped a table unnoticed
+- [attack2-1](bug-attack2-1-a-join-stopped-half-way.md) A failed hand-over kept a new member from her account
+- [attack2-2](bug-attack2-2-a-second-webhook-got-nothing.md) Of two webhooks that differed only in their user, the second got nothing
+- [attack3-1](bug-attack3-1-paused-during-the-vote-on-its-keys.md) A node that was paused during the vote on its new keys stayed out
 - [clients2-1](bug-clients2-1-a-killed-rotation.md) A killed `key rotate` could not be finished
 - [clients2-2](bug-clients2-2-a-feed-skips-after-a-rescue.md) The TypeScript feed skipped entries after a rescue
 - [clients2-3 and k-12](bug-clients2-3-a-refusal-was-taken-for-proof.md) A change of keys lost closed spaces and sealed references
 - [clients2-4](bug-clients2-4-the-seventeenth-key.md) An account's seventeenth key lost its sealed references
-- [clients2-5](bug-clients2-5-a-new-mirror-lacks-closed-accounts.md) A new mirror lacks closed accounts (open)
+- [clients2-5](bug-clients2-5-a-new-mirror-lacks-closed-accounts.md) A new mirror lacked closed accounts
 - [clients2-6](bug-clients2-6-a-closed-spaces-feed-hung.md) The TypeScript feed of a closed space hung
 - [clients2-7](bug-clients2-7-a-rescue-wiped-a-former-member.md) A rescue wiped a former member from the mirror
 - [clients2-9 and clients2-10](bug-clients2-9-a-recovery-silenced-a-closed-space.md) A member's recovery silenced a closed space
@@ -718,13 +721,16 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-64](bug-k-64-what-liars-can-make-a-node-hold.md) Among 300 nodes, liars may be able to fill a node's heap
 - [k-66](bug-k-66-too-few-links.md) A node with too few links waits
 - [k-69](bug-k-69-an-archives-first-address.md) A node read an archive only at its name's first address
+- [k-71 and others](bug-k-71-thefts-and-leaks-that-stay.md) Thefts, leaks and floods that stay
 - [k-73 and k-76](bug-k-73-stewards-and-thieves.md) What a steward or a thief can still take
 - [k-74, k-75 and k-101](bug-k-74-what-an-old-board-keeps.md) What an old board keeps
 - [k-79](bug-k-79-a-removed-device-in-a-large-space.md) A removed device read on in a large closed space
+- [k-93](bug-k-93-a-forger-learns-used-numbers.md) A forger learns which numbers an account has used
 - [k-96](bug-k-96-a-lost-proof-of-a-fork.md) The proof of a fork is lost if all who hold it restart
 - [k-103](bug-k-103-a-hoard-signs-for-a-probe.md) The simulator's hoards forged a probe's action
 - [k-106](bug-k-106-a-stale-pid-and-old-rescue-papers.md) A stale `pid` file, and version 1's rescue papers
 - [model-1 to 3](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md) Rents without room, and after an upgrade
+- [model-5](bug-model-5-no-sealed-payment-after-a-forgiven-rent.md) No sealed payment went to a landlord whose rent was forgiven and had ended
 - [operate2-1](bug-operate2-1-lost-actions-hit-other-things.md) After a rescue, resent actions erased another post, voted in another poll and paid another member
 - [operate2-2 and clients2-8](bug-operate2-2-a-folder-keeps-a-given-up-account.md) After a rescue, `commons pay dana` paid a stranger
 - [operate2-3](bug-operate2-3-a-half-paid-run-at-the-move.md) A treasury's half-paid run could not cross the move from version 1

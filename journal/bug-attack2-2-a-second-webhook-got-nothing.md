@@ -7,3 +7,4 @@
 **Fix.** It leaves out only the password.
 
 **Test.** `MirrorNoticesTest.twoUsersAtOneAddressBothHear`.
+It fails without the fix. The tester's script passes.
