@@ -9,7 +9,7 @@
 | Start with the keys that the ledger's roster seats | A node that was down during the vote would keep to keys that no peer answers |
 | **Start with the new keys, and try the others while cut off** | `KeyChoice`. It goes to the old keys after 10 s, and from then on changes once a minute until it has peers |
 
-Once its roster seats the new keys, the node starts again with them by itself. It takes no former keys in a folder where none has ever signed, since they may be running on another machine.
+Once its roster seats the new keys, the node starts again with them by itself. When it may take former keys is in [attack3-2](bug-attack3-2-a-copy-took-the-old-key.md).
 
 **Tests.** `RecoveryTest.nodesThatRestartBeforeTheVote…`, seen to fail without the fix, and `KeyChoiceTest`. The tester's script passes with and without its trigger. A copy of it that also held both votes ended with four nodes ready and both old keys destroyed.
 

@@ -3,20 +3,14 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.config.Address;
-import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.RetiredKeys;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.event.Payload;
-import coop.tidewater.protocol.event.Slot;
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,7 +46,7 @@ class KeyChoiceTest {
 
     @Test
     void itRunsOnTheOldKeysUntilTheVote() throws IOException {
-        signWithTheOldKeys();
+        runHereOnTheOldKeys();
 
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
         assertThat(nextKeys(beforeTheVote, 3)).isEqualTo(retired);
@@ -62,7 +56,7 @@ class KeyChoiceTest {
 
     @Test
     void oneThatHasMissedTheVoteComesBackToTheNew() throws IOException {
-        signWithTheOldKeys();
+        runHereOnTheOldKeys();
 
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
         assertThat(nextKeys(beforeTheVote, 1)).isEqualTo(present);
@@ -76,7 +70,7 @@ class KeyChoiceTest {
 
     @Test
     void itTakesTheKeysThatWereVotedInThoughStillNewerOnesWereMade() throws IOException {
-        signWithTheOldKeys();
+        runHereOnTheOldKeys();
         Path proposed = new RetiredKeys(present).retire();
         NodeKeys.generate().write(present);
 
@@ -85,7 +79,7 @@ class KeyChoiceTest {
 
     @Test
     void oneThatHasRunSinceBeforeTheNewKeysAndMissedTheVoteTriesThem() throws IOException {
-        signWithTheOldKeys();
+        runHereOnTheOldKeys();
         NodeKeys running = NodeKeys.read(retired);
 
         assertThat(choice.changes(running, beforeTheVote, 0, 0)).isFalse();
@@ -95,7 +89,7 @@ class KeyChoiceTest {
 
     @Test
     void oneThatStaysCutOffTriesEveryKeyThatMayHaveBeenVotedIn() throws IOException {
-        signWithTheOldKeys();
+        runHereOnTheOldKeys();
         Path proposed = new RetiredKeys(present).retire();
         NodeKeys.generate().write(present);
 
@@ -103,17 +97,16 @@ class KeyChoiceTest {
                 .containsExactly(retired, present, retired, proposed);
     }
 
-    private void signWithTheOldKeys() throws IOException {
-        NodeKeys old = NodeKeys.read(retired);
-        LastSigned.read(retired, old.nodeKey().publicKey())
-                .catchUpWith(Event.create(
-                        Hash.ZERO,
-                        Committee.first(Hash.ZERO, beforeTheVote).id(),
-                        new Slot(0, 0, 0),
-                        List.of(),
-                        0,
-                        Payload.EMPTY,
-                        hash -> old.nodeKey().sign(hash.bytes())));
+    @Test
+    void norThoseOfAFolderThatWasCopied() throws IOException {
+        runHereOnTheOldKeys();
+        Files.copy(Files.move(retired, retired.resolveSibling("original")), retired);
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
+    }
+
+    private void runHereOnTheOldKeys() throws IOException {
+        new RetiredKeys(present).noteRunningHere(retired);
     }
 
     /** At the next change, or after ten minutes. */

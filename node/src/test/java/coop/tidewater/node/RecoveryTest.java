@@ -587,7 +587,8 @@ class RecoveryTest {
         payThrough(1);
         network.kill(1, 2);
         for (int id : List.of(1, 2)) {
-            new RetiredKeys(network.node(id).keyFile()).retire();
+            var former = new RetiredKeys(network.node(id).keyFile());
+            former.noteRunningHere(former.retire());
             NodeKeys.generate().write(network.node(id).keyFile());
         }
 

@@ -26,13 +26,24 @@ public record RetiredKeys(Path keyFile) {
         return waiting;
     }
 
-    /** The present keys' file, and the former ones if one of them has signed in this folder. If none has, the node may be running on another machine. */
+    /** For keys that were retired while their node ran in this folder. No copy of the folder passes for it, since a copy's files are new. */
+    public void noteRunningHere(Path retired) throws IOException {
+        FolderDisk.syncWithItsFolder(Files.writeString(note(), identityOf(retired)));
+    }
+
+    private Path note() {
+        return keyFile.resolveSibling("retired-here");
+    }
+
+    private static String identityOf(Path file) throws IOException {
+        return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "unix:ctime");
+    }
+
+    /** The present keys' file, and the former ones if their node was running here. Otherwise it may be running on another machine. */
     public List<Path> usable() throws IOException {
         List<Path> waiting = waiting();
         for (Path file : waiting) {
-            LastSigned signed =
-                    LastSigned.read(file, NodeKeys.read(file).nodeKey().publicKey());
-            if (signed.hasRunIn(0) && !signed.isNew()) {
+            if (Files.exists(note()) && Files.readString(note()).equals(identityOf(file))) {
                 return Stream.concat(Stream.of(keyFile), waiting.stream().sorted())
                         .toList();
             }
