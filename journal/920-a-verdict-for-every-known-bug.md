@@ -5,7 +5,7 @@ The [index](README.md#bugs-of-version-2) has the entries. Those that change a bl
 
 | Verdict | Ids |
 |---|---|
-| Mended | fulldisk-1, storage-1 to 5, order-1, review-1, shards-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2, core2-2, core3-3 and 4, clients2-1 to 10, clients3-1 to 6, operate2-2 and 3, operate3-1, 3 and 4, upgrade-1, model-1, 2 and 5, attack1-1 and 2, attack2-1 and 2. k-8, 12, 14, 19, 22, 25, 35, 37, 40, 43, 44, 45, 46, 52, 59, 69, 79 |
+| Mended | fulldisk-1, storage-1 to 6, order-1, review-1, shards-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2, core2-2, core3-3 and 4, clients2-1 to 10, clients3-1 to 6, operate2-2 and 3, operate3-1, 3 and 4, upgrade-1, model-1, 2 and 5, attack1-1 and 2, attack2-1 to 3, attack3-1 and 2. k-8, 12, 14, 19, 22, 25, 35, 37, 40, 43, 44, 45, 46, 52, 59, 69, 79 |
 | Mended in part | core2-1, core3-1 and 2, operate2-1, operate3-2. k-1, 5, 16, 17, 32, 38, 56, 93, 103, 106 |
 | No bug any more, by reading: an earlier commit has the mend | k-36, 49, 62, 65 |
 | No bug: nothing is paid twice or called paid, and the manual says what is owed | k-6, 21, 33, 34 |
@@ -18,5 +18,5 @@ The [index](README.md#bugs-of-version-2) has the entries. Those that change a bl
 Most that were not examined stand under [Limits](../docs/GUARANTEES.md#limits). Among them are an equal transfer from a second folder (k-23), a mirror's first balance after a rescue (k-27), a filtered feed that omits entries (k-31), `--out` replacing any file but a key (k-15), and the slow return of 99 killed nodes (k-41).
 The browser test of news covers k-36, and `LostSnapshotTest` k-65.
 
-**Without an expected failure** are most of the last row, k-10, 39, 42, 71, 72, 82, 83 and 87, and what is left of core2-1, core3-1, core3-2, operate3-2, k-38, k-56 and k-106. So k-104, which is that very gap, stays open.
+**Without an expected failure** are most of the last row, k-10, 39, 42, 71, 72, 82, 83 and 87, and what is left of storage-1 (a ledger's disk that hangs alone), core2-1, core3-1, core3-2, operate3-2, k-38, k-56 and k-106. So k-104, which is that very gap, stays open.
 The failing seeds that were traced have their causes mended, but 3019318 is only partly explained, and the 50,000 fresh seeds have not run (k-103).

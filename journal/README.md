@@ -655,10 +655,12 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 
 - [920](920-a-verdict-for-every-known-bug.md) A verdict for every known bug
 - [921](921-what-the-fixes-cost.md) What the fixes cost at the peak
+- [model](model-1-what-people-owe-each-other.md) A plain model of what people owe each other
 - [attack1-2](bug-attack1-2-a-cut-manifest-dropped-a-table.md) Cutting a damaged manifest dropped a table unnoticed
 - [attack2-1](bug-attack2-1-a-join-stopped-half-way.md) A failed hand-over kept a new member from her account
 - [attack2-2](bug-attack2-2-a-second-webhook-got-nothing.md) Of two webhooks that differed only in their user, the second got nothing
 - [attack3-1](bug-attack3-1-paused-during-the-vote-on-its-keys.md) A node that was paused during the vote on its new keys stayed out
+- [attack3-2](bug-attack3-2-a-copy-took-the-old-key.md) A copy of a node took the old key, and an honest seat was convicted
 - [clients2-1](bug-clients2-1-a-killed-rotation.md) A killed `key rotate` could not be finished
 - [clients2-2](bug-clients2-2-a-feed-skips-after-a-rescue.md) The TypeScript feed skipped entries after a rescue
 - [clients2-3 and k-12](bug-clients2-3-a-refusal-was-taken-for-proof.md) A change of keys lost closed spaces and sealed references
@@ -730,6 +732,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-103](bug-k-103-a-hoard-signs-for-a-probe.md) The simulator's hoards forged a probe's action
 - [k-106](bug-k-106-a-stale-pid-and-old-rescue-papers.md) A stale `pid` file, and version 1's rescue papers
 - [model-1 to 3](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md) Rents without room, and after an upgrade
+- [model-4 and 6](bug-model-4-and-6-parts-and-held-arrears.md) Parts and held arrears
 - [model-5](bug-model-5-no-sealed-payment-after-a-forgiven-rent.md) No sealed payment went to a landlord whose rent was forgiven and had ended
 - [operate2-1](bug-operate2-1-lost-actions-hit-other-things.md) After a rescue, resent actions erased another post, voted in another poll and paid another member
 - [operate2-2 and clients2-8](bug-operate2-2-a-folder-keeps-a-given-up-account.md) After a rescue, `commons pay dana` paid a stranger

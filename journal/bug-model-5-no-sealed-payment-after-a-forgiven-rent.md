@@ -7,4 +7,4 @@
 **Fix.** Both libraries also take the marks from the payer's record. A reference that has such a mark stays plain.
 
 **Test.** "the library and the command seal a payment to a landlord whose rent was forgiven and has ended".
-The tester's script passes.
+It fails without the fix. The tester's script passes.
