@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rescues in a network that was founded in version 1. Each epoch has three blocks. */
 class AmbiguousBlocksTest {
@@ -64,6 +65,23 @@ class AmbiguousBlocksTest {
         Lineage spliced = Lineage.of(genesis).then(List.of(abandoned, changes.getLast()));
 
         assertThat(spliced.id()).isNotEqualTo(Lineage.of(genesis).then(changes).id());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "known-6: version 1's certificates name only an epoch's number",
+            withExceptions = AssertionError.class)
+    void aBlockAfterAnAbandonedRestartOfVersion1IsNotBelieved() {
+        addEpoch(true, Version.FIRST);
+        addBlock(false, Optional.empty());
+        Block abandoned = blocks.getLast();
+        blocks.clear();
+        Roster next = changes.removeLast().next();
+        addBlock(true, Optional.of(next.hash()));
+        var trueRestart = new EpochChange(blocks.getLast().certified(), next);
+
+        assertThat(Lineage.of(genesis).then(List.of(trueRestart)).certifies(abandoned.certified()))
+                .isFalse();
     }
 
     @Test

@@ -83,6 +83,18 @@ class TempoTest {
     }
 
     @Test
+    void oneLiarThatSaysItEveryMillisecondCountsOnce() {
+        Tempo tempo = amongNodes(300);
+        tempo.sawRoundArrive(90);
+        IntStream.range(1, 300).forEach(creator -> tempo.heardOfWish(creator, 110, 0));
+
+        IntStream.range(0, 300).forEach(nowMillis -> tempo.heardOfWish(0, 60_000, nowMillis));
+        tempo.sweep(300);
+
+        assertThat(tempo.eventMillis()).isEqualTo(110);
+    }
+
+    @Test
     void eventsAreSizedForTheRoundsAsTheyAreButNotForAStall() {
         Tempo tempo = amongNodes(300);
 
