@@ -24,9 +24,28 @@ class FailedSeedsTest {
 
     private static Result passes(Plan plan, String window) {
         assertThat(plan.toString().replace(',', '.')).as("the plan that failed").contains(window);
-        Result result = Simulation.run(plan, 1);
+        Result result = Simulation.run(inVersion2(plan, plan.seed()), 1);
         assertThat(result.violations()).isEmpty();
         return result;
+    }
+
+    /** As it was founded when it failed. */
+    static Plan inVersion2(Plan plan, long seed) {
+        Membership members = plan.membership();
+        return new Plan(
+                seed,
+                plan.population(),
+                plan.rules(),
+                plan.pace(),
+                plan.topology(),
+                plan.costs(),
+                plan.isRealistic(),
+                plan.startMicros(),
+                plan.faultWindows(),
+                plan.watchedNode(),
+                plan.watchedShare(),
+                new Membership(members.founders(), members.discipline(), members.motions()),
+                plan.client());
     }
 
     @Test
@@ -152,19 +171,7 @@ class FailedSeedsTest {
     void andUnderOtherSeedsTheirTextsComeInTime() {
         Plan plan = RandomPlan.of(73_002_524, Edition.NEWEST);
         for (long seed = 1; seed <= 64; seed++) {
-            var again = new Plan(
-                    seed,
-                    plan.population(),
-                    plan.rules(),
-                    plan.pace(),
-                    plan.topology(),
-                    plan.costs(),
-                    plan.isRealistic(),
-                    plan.startMicros(),
-                    plan.faultWindows(),
-                    plan.watchedNode(),
-                    plan.watchedShare(),
-                    plan.membership());
+            Plan again = inVersion2(plan, seed);
             assertThat(Simulation.run(again, 1).violations().toString()).doesNotContain("older posts");
         }
     }

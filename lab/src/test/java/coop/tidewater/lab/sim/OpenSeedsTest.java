@@ -30,7 +30,7 @@ class OpenSeedsTest {
     }
 
     private static void passes(long seed) {
-        assertThat(Simulation.run(RandomPlan.of(seed, Edition.NEWEST), 1).violations())
-                .isEmpty();
+        Plan plan = FailedSeedsTest.inVersion2(RandomPlan.of(seed, Edition.NEWEST), seed);
+        assertThat(Simulation.run(plan, 1).violations()).isEmpty();
     }
 }
