@@ -24,3 +24,4 @@ The failing seeds that were traced have their causes mended, but 3019318 is only
 **The model of debts does not agree on 10,000 fresh seeds.** In seed 1003398, "an ended mandate leaves another sum owed". A rent had been cancelled twice in one month under one name, with a full quota. Whether the ledger or the model is wrong was not examined, and other seeds may fail too.
 
 **Two planted bugs were no longer caught** after the fixes. `unread-part-overwritten` now meets a second guard, so it takes out both. `wishes-out-of-turn` depends on the millisecond at which a wish arrives, and `InsistentLiarTest` passed with it; why was not traced. That test is unchanged, and a new case of `TempoTest` catches the bug.
+A second reader calls the first of those weaker: without its first guard alone, a repair that partly succeeds could overwrite a part, and that test would not notice.

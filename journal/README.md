@@ -776,6 +776,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [storage-4](bug-storage-4-a-full-disk-cost-the-ledger.md) A full disk cost a node its ledger
 - [storage-5](bug-storage-5-zeros-in-the-manifest.md) Zeros at the end of RocksDB's manifest passed for damage
 - [storage-6](bug-storage-6-a-hole-in-the-log.md) RocksDB went on after a hole in its log
+- [tests-1](bug-tests-1-a-first-read-missed-a-tests-limit.md) A first read from an archive missed a test's limit
 - [upgrade-1](bug-upgrade-1-a-slow-clock-blocks-the-outbox.md) In a private network, a device whose clock was an hour behind could never settle an expired action
 - [user-1](bug-user-1-a-first-rent-paid-ahead.md) A first rent that was paid ahead was collected again
 - [user-2](bug-user-2-a-total-became-a-member.md) A register's total became a member, and was paid

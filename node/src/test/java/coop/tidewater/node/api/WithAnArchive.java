@@ -12,6 +12,7 @@ import coop.tidewater.node.FreePorts;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchiveServer;
 import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.HttpArchive;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -100,6 +101,8 @@ abstract class WithAnArchive {
     void start(ScriptedNode scripted) throws IOException {
         node = closedAfterwards(scripted);
         closedAfterwards(new ArchiveServer(archive, address));
+        // A process's first read loads the HTTP client, which would count against whichever test came first.
+        var _ = new HttpArchive("http://" + address).range("genesis", 0, 1);
         client = clientOf(node);
     }
 
