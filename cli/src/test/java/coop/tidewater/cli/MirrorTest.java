@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.mirror.sql.DatabaseAddress;
 import coop.tidewater.protocol.action.Operation;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +124,45 @@ class MirrorTest {
             network.succeeds("pay other 1 --as carol");
             network.succeeds(command(tables) + " --once");
             assertThat(tables.rows(books)).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aRescueDuringTheFirstLoadSpoilsNoBalanceAndStopsNothing(@TempDir Path folder) throws Exception {
+        var early = new MirroredTables(folder.resolve("early.db").toString());
+        var late = new MirroredTables(folder.resolve("late.db").toString());
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("pay bob 1 --as alice --node " + network.config().api());
+            Stream.of(early, late).forEach(tables -> network.succeeds(command(tables) + " --once"));
+            network.stopFirst();
+            payRowsOfOne(network, 2, 40, folder.resolve("lost.csv"));
+            for (MirroredTables tables : List.of(early, late)) {
+                network.succeeds(command(tables) + " --once");
+                putTheReadsBeforeTheFeed(tables);
+            }
+            FolderAfterARescueTest.rescueFromTheFirstDisk(network);
+
+            try (var _ = RunningCommand.start(network, command(early))) {
+                early.await(
+                        "select balance from accounts where account = 2 and not exists (select 1 from lines where account = 2)",
+                        "1000");
+            }
+            payRowsOfOne(network, 1, 50, folder.resolve("kept.csv"));
+            network.succeeds(command(late) + " --once");
+            late.requireProvedStatements(network);
+        }
+    }
+
+    private static void payRowsOfOne(SmallNetwork network, long payee, int rows, Path sheet) throws IOException {
+        Files.writeString(sheet, "account,credits\n" + (AccountName.of(payee) + ",1\n").repeat(rows));
+        network.succeeds("pay " + sheet + " --as alice --run " + sheet.getFileName());
+    }
+
+    private static void putTheReadsBeforeTheFeed(MirroredTables tables) {
+        try (var database = new Database(DatabaseAddress.parse(tables.address()))) {
+            database.run("update accounts set balance = null");
+            database.run("update mirror set time = null");
+            database.commit();
         }
     }
 

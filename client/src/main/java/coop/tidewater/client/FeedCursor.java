@@ -28,6 +28,11 @@ public record FeedCursor(long position, List<BlockHeader> restarts) {
         return new FeedCursor(position, now(client).restarts);
     }
 
+    /** Whether the client has heard of a rescue since. */
+    public boolean isOvertaken(LedgerClient client) {
+        return !restarts.equals(restartsOf(client));
+    }
+
     /** What is left of it in the history that the client believes. */
     FeedCursor carriedInto(LedgerClient client) {
         List<BlockHeader> known = restartsOf(client);

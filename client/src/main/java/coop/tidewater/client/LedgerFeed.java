@@ -82,8 +82,8 @@ public final class LedgerFeed implements AutoCloseable {
             Thread.sleep(source.pollInterval());
         }
         BlockHeader newest = Cards.of(client, 0).join().block();
-        FeedSource.Stretch stretch = isRescued() ? null : source.after(cursor.position(), newest);
-        if (stretch == null || isRescued()) {
+        FeedSource.Stretch stretch = cursor.isOvertaken(client) ? null : source.after(cursor.position(), newest);
+        if (stretch == null || cursor.isOvertaken(client)) {
             source.reset();
             cursor = cursor.carriedInto(client);
             return new Part(List.of(), cursor, 0, true);
@@ -91,10 +91,6 @@ public final class LedgerFeed implements AutoCloseable {
         hasCaughtUp = stretch.through() >= newest.position();
         cursor = new FeedCursor(stretch.through(), cursor.restarts());
         return new Part(stretch.entries(), cursor, stretch.timeMillis(), false);
-    }
-
-    private boolean isRescued() {
-        return !cursor.carriedInto(client).equals(cursor);
     }
 
     @Override

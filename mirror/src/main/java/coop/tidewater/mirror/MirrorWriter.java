@@ -61,7 +61,7 @@ final class MirrorWriter implements AutoCloseable {
      * @return false if it has gone back after a rescue, and is of no more use
      */
     boolean step(long goal) {
-        awaitsFirstRoll &= refreshes.wantsAny(Refresh.Of.ROLL);
+        awaitsFirstRoll &= refreshes.wantsAny(Refresh.Of.ROLL) && !isRescued();
         if (!awaitsFirstRoll && !hasPassed(goal)) {
             for (LedgerFeed.Part part : feed.take(onFailure)) {
                 take(part);
@@ -75,7 +75,7 @@ final class MirrorWriter implements AutoCloseable {
         accounts.writeBalances(cursor.position());
         refreshes.setFeedBehind(!hasPassed(goal) && cursor.isBehind());
         database.flush();
-        refreshes.write();
+        refreshes.write(this::isRescued);
         commit();
         if (mayRead()) {
             refreshes.begin(this::plan);
@@ -83,6 +83,11 @@ final class MirrorWriter implements AutoCloseable {
         notices.send();
         database.commit();
         return true;
+    }
+
+    /** Until the feed has gone back, what is read is of another history than the tables' lines. */
+    private boolean isRescued() {
+        return cursor.feedCursor().isOvertaken(client);
     }
 
     /** A node that lags behind the cursor must not answer for what an entry has changed. */

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -168,9 +169,11 @@ final class RefreshQueue implements AutoCloseable {
     }
 
     /** Writes what has been read, and what is still wanted. */
-    void write() {
+    void write(BooleanSupplier mustWait) {
         long startNanos = System.nanoTime();
-        while (!results.isEmpty() && System.nanoTime() - startNanos < MAX_WRITING.toNanos()) {
+        while (!results.isEmpty()
+                && !mustWait.getAsBoolean()
+                && System.nanoTime() - startNanos < MAX_WRITING.toNanos()) {
             results.remove().run();
             database.flushIfMany();
         }
