@@ -1,7 +1,10 @@
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
+import { createInterface } from "node:readline";
+import { Readable } from "node:stream";
 import { buffer } from "node:stream/consumers";
+import type { ReadableStream } from "node:stream/web";
 import { Frame, type Reply, type Request, TaggedRequest } from "../src/frames.ts";
 import { Account } from "../src/state.ts";
 import { concat, decode, Reader, toHex } from "../src/wire.ts";
@@ -10,6 +13,8 @@ export interface Conduct {
   /** Is told of each action that is on its way to the node, and says whether the node's answer gets through. */
   readonly onAction?: (action: string) => boolean;
   readonly forge?: (reply: Reply) => Reply;
+  /** The positions that its feed leaves out. That ends with the first entry after them. */
+  readonly omits?: readonly bigint[];
 }
 
 /** Stands in front of a real node, and makes a liar of it. */
@@ -43,6 +48,8 @@ export class Relay {
     if (asked) this.asked.push(asked.kind);
     const getsThrough = !asked || !("action" in asked) || (this.conduct.onAction?.(toHex(asked.action)) ?? true);
     const answer = await answering;
+    if (this.conduct.omits && request.url?.startsWith("/v1/feed"))
+      return void response.writeHead(answer.status).end(await feedWithout(this.conduct.omits, answer));
     const bytes = new Uint8Array(await answer.arrayBuffer());
     if (!getsThrough) throw new Error("the answer is kept back");
     // A browser quietly repeats a request that fails on a reused connection, and the page would not see the fault.
@@ -64,6 +71,19 @@ export class Relay {
     }
     return concat(...frames.map(Frame.encode));
   }
+}
+
+async function feedWithout(omitted: readonly bigint[], { body }: Response): Promise<string> {
+  let kept = "";
+  const input = Readable.fromWeb(body as ReadableStream);
+  for await (const line of createInterface({ input })) {
+    const { action, position } = line.startsWith("data:") ? JSON.parse(line.slice("data:".length)) : ({} as never);
+    if (action && omitted.includes(BigInt(position))) continue;
+    kept += `${line}\n`;
+    if (action && omitted.every((each) => each < BigInt(position))) break;
+  }
+  input.destroy();
+  return kept;
 }
 
 type Receipted = Reply & { kind: "receipt" };

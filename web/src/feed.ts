@@ -5,6 +5,7 @@ import { CertifiedHeader, Header } from "./blocks.ts";
 import { type Client, MAX_AGE_MILLIS } from "./client.ts";
 import { hash, Path } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
+import { FeedLines } from "./feed-lines.ts";
 import type { NodeLink } from "./node.ts";
 import { queries } from "./queries.ts";
 import { type AnyEntry, entryOf, isRestart, movementsOf } from "./receipts.ts";
@@ -33,7 +34,7 @@ export function cursorAfter({ verifier }: Client, { receipt }: AnyEntry): Uint8A
 }
 
 export interface Following extends Omit<Trying, "patienceMillis"> {
-  /** With either of these, only what is about one of them. That none of it is left out is then only the node's word. */
+  /** With either of these, only what is about one of them. That nothing of a space is left out is only the node's word. */
   readonly accounts?: readonly bigint[];
   readonly spaces?: readonly bigint[];
 }
@@ -63,6 +64,7 @@ export async function* feed(
   // Those of the history that `after` is in, once a node has told of its epochs.
   let restarts: readonly Header[] | undefined = cursor?.restarts;
   let wasFruitless = false;
+  const lines = new FeedLines(client, accounts, following);
   while (!signal?.aborted) {
     const link = client.nodes.current;
     const hangUp = new AbortController();
@@ -91,6 +93,9 @@ export async function* feed(
         const { position } = entry.receipt.inclusion;
         prove(filter ? position > after : position === after + 1n, "position", "the feed skips or repeats an action");
         prove(!filter || isAbout(entry, accounts, spaces), "action", "the feed holds what was not asked for");
+        const passed = await lines.skip(after, position - 1n);
+        if (passed === undefined) break;
+        prove(passed === position - 1n, "position", "the feed leaves out an entry");
         after = position;
         restarts = client.verifier.restartsFrom(0n);
         wasFruitless = false;
@@ -107,7 +112,7 @@ export async function* feed(
       signal?.removeEventListener("abort", stop);
       stop();
     }
-    if (filter && !isAtFault) after = events.passed(after);
+    if (filter && !isAtFault) after = (await lines.skip(after, events.passed(after)).catch(() => undefined)) ?? after;
     client.nodes.turnFrom(link);
     await pause(PAUSE_BETWEEN_FEEDS_MILLIS);
   }

@@ -251,6 +251,9 @@ test("an entry must be the one that was asked for", async () => {
 
 test("a feed cannot skip an action, and a filtered one cannot bring another's", async () => {
   const { client } = await clientOf(feedOfOne);
+  // What it would prove of the account: its last line before that entry is at 5.
+  const reading = { position: 9_998n, value: { lines: { position: 5n } } };
+  mock.method(client, "readNewest", async () => [reading]);
   const firstAfter = async (position: bigint, filter: Following = {}) => {
     const stop = new AbortController();
     const following = { ...filter, signal: stop.signal, onSetback: () => stop.abort() };

@@ -1,0 +1,34 @@
+/** The library's feed of an account, behind a node that leaves entries out. */
+import { expect } from "@playwright/test";
+import { Client, feed } from "../src/index.ts";
+import { test } from "./network.ts";
+import { Relay } from "./relay.ts";
+
+test.use({ isPrivate: false });
+
+test("a node cannot leave a payment out of an account's feed", async ({ network }) => {
+  const alice = network.member("alice");
+  const toBob: bigint[] = [];
+  for (const [index, recipient] of [1n, 2n, 1n, 2n, 1n].entries()) {
+    const { receipt } = await alice.act({ kind: "transfer", recipient, amount: BigInt(index + 1) });
+    if (recipient === 1n) toBob.push(receipt.inclusion.position);
+  }
+  await network.settle();
+  const liar = await Relay.before(network.urls[0]);
+  liar.conduct = { omits: toBob.slice(1, 2) };
+  const client = new Client({ network: network.id, nodes: [liar.url] });
+  const complaints: string[] = [];
+  const onSetback = ({ message }: Error) => {
+    complaints.push(message);
+    liar.conduct = { omits: [(toBob[2] as bigint) - 1n] };
+  };
+
+  const brought: bigint[] = [];
+  for await (const { receipt } of feed(client, 0n, { accounts: [1n], onSetback })) {
+    brought.push(receipt.inclusion.position);
+    if (brought.at(-1) === toBob.at(-1)) break;
+  }
+
+  expect(brought).toEqual(toBob);
+  expect(complaints[0]).toContain("leaves out");
+});
