@@ -328,7 +328,7 @@ final class ClaimCommands {
             @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account,
             @Option(
                             names = "--out",
-                            converter = OutputFile.class,
+                            converter = OutputFile.OfClaims.class,
                             paramLabel = "FILE.csv",
                             description = "Save them there, instead.")
                     @Nullable

@@ -137,7 +137,7 @@ final class MembershipCommands {
     void export(
             @Mixin Online online,
             @Parameters(paramLabel = "ACCOUNT", description = MemberCommands.ACCOUNT_HELP) String account,
-            @Parameters(paramLabel = "FILE.zip", converter = OutputFile.class) Path file)
+            @Parameters(paramLabel = "FILE.zip", converter = OutputFile.OfExport.class) Path file)
             throws IOException {
         if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".zip")) {
             throw new CommandException("an export is a ZIP file, so its name must end in .zip");

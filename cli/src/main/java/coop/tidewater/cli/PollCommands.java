@@ -209,7 +209,7 @@ final class PollCommands {
             @Parameters(paramLabel = "POLL") long number,
             @Option(
                             names = "--out",
-                            converter = OutputFile.class,
+                            converter = OutputFile.OfTally.class,
                             paramLabel = "FILE",
                             description =
                                     "Save its proof, for 'commons verify'. That may show some members and ballots too.")

@@ -37,7 +37,7 @@ final class ReceiptCommand implements Task {
     @Parameters(
             index = "2",
             paramLabel = "OUT",
-            converter = OutputFile.class,
+            converter = OutputFile.OfReceipt.class,
             description = "Where to save the receipt.")
     private Path out;
 

@@ -34,7 +34,7 @@ final class RegisterOptions {
 
     @Option(
             names = "--out",
-            converter = OutputFile.class,
+            converter = OutputFile.OfLinks.class,
             paramLabel = "FILE.csv",
             description = "Where to save a register's rows with their links (default: beside it, as NAME-links.csv).")
     private @Nullable Path out;

@@ -34,7 +34,7 @@ final class Sending {
 
     @Option(
             names = "--receipt",
-            converter = OutputFile.class,
+            converter = OutputFile.OfReceipt.class,
             paramLabel = "FILE",
             description = "Where to save the receipt (default: under DIR/receipts).")
     private @Nullable Path receiptFile;

@@ -94,7 +94,7 @@ class OutputTest {
 
     @Test
     void aStatementIsSavedBehindASymbolicLink() throws IOException {
-        Path books = Files.writeString(network.folder.resolve("books.csv"), "last month's");
+        Path books = Files.writeString(network.folder.resolve("books.csv"), "position,time,last month's");
         Files.createSymbolicLink(network.folder.resolve("link.csv"), books);
         network.succeeds("statement bob --out @link.csv");
         assertThat(books).content().contains("closing balance");

@@ -37,9 +37,7 @@ public final class WholeFile {
     /** A symbolic link stays, and so does a device or a pipe, which can only be written as it is. */
     private static void write(Path file, String permissions, Contents contents) throws IOException {
         if (Files.isRegularFile(file)) {
-            // Such as /dev/stdout, behind which may be a file that the shell is appending to.
-            Path named = file.toAbsolutePath().normalize();
-            if (Files.isSymbolicLink(file) && (named.startsWith("/dev") || named.startsWith("/proc"))) {
+            if (standsForAnOpenFile(file)) {
                 throw new IOException(file + " stands for a file that is open, which would be replaced; name a file");
             }
             replace(file.toRealPath(), permissions, contents);
@@ -51,6 +49,12 @@ public final class WholeFile {
         } else {
             replace(file, permissions, contents);
         }
+    }
+
+    /** Such as /dev/stdout, behind which may be a file that the shell is appending to. */
+    public static boolean standsForAnOpenFile(Path file) {
+        Path named = file.toAbsolutePath().normalize();
+        return Files.isSymbolicLink(file) && (named.startsWith("/dev") || named.startsWith("/proc"));
     }
 
     public static void publish(Path file, byte[] bytes) throws IOException {
