@@ -56,6 +56,15 @@ final class Online {
         return open(patience, true);
     }
 
+    /** A rescue may have undone that key's enrolment, which any answer shows. */
+    void unlinkIfUndone(String key) throws IOException {
+        if (home().wallet().hasKey(key) && home().wallet().key(key).account().isPresent()) {
+            try (Session session = openToSign(Patience.STANDARD)) {
+                session.governance();
+            }
+        }
+    }
+
     /** It keeps to the listed nodes, the first by choice, and leaves those that were discovered alone. */
     Session openForBulkReads() throws IOException {
         return openListed(Patience.BULK, acceptsOld);

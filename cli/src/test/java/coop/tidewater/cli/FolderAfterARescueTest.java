@@ -116,6 +116,26 @@ class FolderAfterARescueTest {
         }
     }
 
+    @Test
+    void aKeyWhoseEnrolmentIsLostJoinsByANewLink(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder)) {
+            network.succeeds("pay bob 1 --as alice --node " + network.config().api());
+            network.stopFirst();
+            joinAsErin(network);
+            rescueFromTheFirstDisk(network);
+            network.succeeds("link invite Stranger --as steward");
+            joinAsErin(network);
+        }
+    }
+
+    private static void joinAsErin(SmallNetwork network) {
+        String link = network.succeeds("link invite Erin --as steward")
+                .lines()
+                .toList()
+                .getLast();
+        new Terminal(network.folder).succeeds("erin", "link join " + link + " erin --node " + network.config().api());
+    }
+
     /** No action has written the recovery into the account's record yet. */
     @Test
     void aKeyThatGuardiansBroughtInStaysLinked(@TempDir Path folder) throws Exception {

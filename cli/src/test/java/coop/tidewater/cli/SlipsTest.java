@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -14,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +59,48 @@ class SlipsTest {
         assertThat(List.of("pay bob 1 --as alice --receipt ", "statement alice --out ", "member export alice "))
                 .allMatch(line ->
                         new Terminal(folder).run("none", line + key).output().contains("is a key"));
+    }
+
+    @Test
+    void aFileIsReplacedOnlyByOneOfItsKind(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("space create Members --as alice");
+            network.succeeds("poll open 1 Roof? --quorum 1 --as alice --until " + SOON);
+            Path register = Files.writeString(folder.resolve("members.csv"), "name\nErin Park\n");
+            Map<String, String> commands = Map.of(
+                    "receipt", "pay bob 1 --reference TURN --as alice --receipt ",
+                    "statement.csv", "statement alice --out ",
+                    "statement.ofx", "statement alice --out ",
+                    "arrears.csv", "claim arrears alice --out ",
+                    "export.zip", "member export alice ",
+                    "tally", "poll show 1 1 --out ",
+                    "links.csv", "link invite " + register + " --as steward --out ");
+            for (Map.Entry<String, String> command : commands.entrySet()) {
+                Path file = Files.writeString(folder.resolve(command.getKey()), "account,credits\n");
+                String line = command.getValue() + file;
+                assertThat(new Terminal(folder).run("net", line).output()).contains("would be lost");
+                assertThat(file).hasContent("account,credits");
+
+                Files.writeString(file, "");
+                network.succeeds(line);
+                network.succeeds(line.replace("TURN", "second"));
+            }
+        }
+    }
+
+    @Test
+    void aLinkWithoutAnAmountIsPaidWithASealedReference(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            String link =
+                    network.succeeds("link request bob --reference therapy").strip();
+            String plain = HexFormat.of().formatHex("therapy".getBytes(UTF_8));
+            assertThat(network.succeeds("link pay " + link + " 2 --sign-only --as alice"))
+                    .doesNotContain(plain);
+            assertThat(network.succeeds("link pay " + link + " 2 --sign-only --public --as alice"))
+                    .contains(plain);
+            network.succeeds("link pay " + link + " 1 --as alice");
+            assertThat(network.succeeds("statement bob")).contains("therapy");
+        }
     }
 
     @Test

@@ -7,14 +7,17 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunRecord;
+import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
@@ -26,9 +29,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -49,7 +49,6 @@ public final class RunPayer {
     private static final int LEAST_ROUND_TRIPS = 8;
     private static final int MOST_ROUND_TRIPS = 15;
     private static final int MAX_WINDOW = 512;
-    private static final int RECEIPTS_ASKED_AT_ONCE = 64;
 
     public interface Listener {
         /** The batch's payments have the positions just after this receipt's. */
@@ -91,17 +90,36 @@ public final class RunPayer {
 
     /** By row, why the ledger has left it out: it was paid already, or its claim has less left, or its rent has not begun. */
     public SortedMap<Integer, Verdict> skipped() {
-        return record().skipping().stream()
-                .flatMap(batch ->
-                        IntStream.range(0, run.id().rowsIn(batch)).map(place -> batch * RunId.BATCH_ROWS + place))
-                .boxed()
-                .gather(Gatherers.mapConcurrent(RECEIPTS_ASKED_AT_ONCE, row -> Map.entry(row, verdictOn(row))))
-                .filter(row -> row.getValue() != Verdict.DONE)
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one, TreeMap::new));
-    }
-
-    private Verdict verdictOn(int row) {
-        return client.receipt(run.payment(payer, row)).join().outcome().verdict();
+        BitSet batches = record().skipping();
+        var skipped = new TreeMap<Integer, Verdict>();
+        if (batches.isEmpty()) {
+            return skipped;
+        }
+        // Nodes soon stop finding a receipt by its id, but a statement's lines stay.
+        Iterator<Response.Entry> signed = Statement.of(
+                        client,
+                        payer,
+                        Statement.Period.ALL,
+                        client.readNewest(new Query.OfAccount(payer)).join())
+                .unopenedEntries()
+                .map(Statement.Entry::line)
+                .filter(line -> line.flow() == StatementLine.Flow.NONE && line.verdict() == Verdict.DONE)
+                .map(line -> client.entryAt(line.position()).join())
+                .iterator();
+        for (int found = 0; found < batches.cardinality(); ) {
+            Response.Entry entry = signed.next();
+            if (entry.transaction() instanceof Action action
+                    && action.operation() instanceof Operation.PayBatch batch
+                    && batch.run().equals(run.id())
+                    && batches.get(batch.index())) {
+                entry.receipt()
+                        .outcome()
+                        .skipped()
+                        .forEach((place, why) -> skipped.put(batch.index() * RunId.BATCH_ROWS + place, why));
+                found++;
+            }
+        }
+        return skipped;
     }
 
     /** After {@link #check}, it is in the form in which the ledger has it. Its payments' ids depend on that. */

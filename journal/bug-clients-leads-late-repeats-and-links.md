@@ -1,0 +1,9 @@
+# Three leads about the command
+
+**Found by** testers of the clients, by reading or once by hand. Each test was seen to fail without its fix.
+
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| A run with a skipped row could not be finished or reported once the nodes had forgotten its rows' ids, which takes a quarter of an hour at the peak | Both libraries asked for each row's receipt, to learn which were left out | They find the batches on the payer's statement, and read their outcomes. That costs the lines back to the earliest such batch | `LateRepeatTest`, in Java only |
+| `link pay` of a link without an amount sent its reference plain, and did not say so | Only `pay` asked for sealing | It seals too, unless given `--public` | `SlipsTest.aLinkWithoutAnAmountIsPaidWithASealedReference` |
+| After a rescue had lost her account, a member's key could not join by a new link | Only `enrol` first asked whether the key's account still stood | Both do, through one method | `FolderAfterARescueTest.aKeyWhoseEnrolmentIsLostJoinsByANewLink` |
