@@ -107,6 +107,8 @@ export type Seal = Decoded<typeof Seal>;
 const FIRST_MAILBOX = 2n ** 40n;
 const MAX_ENVELOPE_BYTES = 2_048;
 export const MAX_OTHER_NAMES = 64;
+/** Added to a request's `made`: its signer has found no payment of it under version 1. */
+export const SEARCHED = 1n << 51n;
 
 /** An account, as the space that holds the envelopes of its sealed references. */
 const Mailbox = mapped(

@@ -1,23 +1,42 @@
 /** What an account is owed and what it owes, proved complete: its claims, and the months of rent that have none yet. */
-import { localMonthOf } from "./access.ts";
-import { type Claim, type ClaimKey, changeClaim, claimCode, INVOICE, REFUND, referenceOf, slotOf } from "./claims.ts";
+import { localMonthOf, type Monthly, openMonths } from "./access.ts";
+import {
+  type Claim,
+  type ClaimKey,
+  changeClaim,
+  claimCode,
+  INVOICE,
+  markOf,
+  REFUND,
+  referenceOf,
+  slotOf,
+} from "./claims.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { monthliesOf } from "./rent-by-hand.ts";
-import { sorts, type Tenancy } from "./sorts.ts";
+import { CLAIMED_THROUGH, OWED_THROUGH, sorts, type Tenancy } from "./sorts.ts";
 import type { Range, Sort } from "./tree.ts";
-import { MAX_VARINT, whole } from "./wire.ts";
+import { MAX_VARINT, toHex, whole } from "./wire.ts";
 
 const DAY_MILLIS = 86_400_000;
-const MAX_UNTOUCHED_MONTHS = 120n;
+const MAX_UNTOUCHED_MONTHS = 1_200n;
+const MAX_UNTOUCHED_MONTHS_IN_VERSION_2 = 120n;
 const FEW_ENTRIES = 32;
 /** Or a tenant who changed a mandate in every block would hold the list up. Theirs may then show a month that has just been paid. */
 const MAX_READINGS = 4;
 
 type Terms = Pick<Tenancy, "name" | "amount" | "nextMonth"> & { readonly held?: boolean };
-type Rents = ReadonlyMap<bigint | undefined, readonly Terms[]>;
+
+interface Rent {
+  readonly terms: Terms;
+  readonly hasEnded?: boolean;
+  /** The last month that is owed though it is held or has ended. */
+  readonly owedThrough?: bigint;
+}
+
+type Rents = ReadonlyMap<bigint | undefined, readonly Rent[]>;
 
 export interface Due extends Claim {
   readonly kind: "invoice" | "refund" | "rent";
@@ -151,42 +170,92 @@ export class Dues {
         left: claim.amount - claim.paid - claim.forgiven,
         month: isRent ? slot - slotOf(0n) : undefined,
         mandate: isRent
-          ? rents.get(party)?.findLast((rent) => rent.name === claim.name || foldName(rent.name) === name)
+          ? rents
+              .get(party)
+              ?.findLast(
+                ({ terms, hasEnded }) => !hasEnded && (terms.name === claim.name || foldName(terms.name) === name),
+              )?.terms
           : undefined,
       });
     };
+    const most = this.#isBeforeVersion3() ? MAX_UNTOUCHED_MONTHS_IN_VERSION_2 : MAX_UNTOUCHED_MONTHS;
     for (const [party, own] of rents) {
-      for (const { name, amount, nextMonth, held } of own) {
-        // One that is held may be a thief's. Its payer has yet to agree to its months.
-        const earliest = lastMonth + 1n - MAX_UNTOUCHED_MONTHS;
-        for (let month = nextMonth > earliest ? nextMonth : earliest; month <= lastMonth; month++) {
+      for (const { terms, hasEnded, owedThrough = -1n } of own) {
+        const { name, amount, nextMonth, held } = terms;
+        const last = hasEnded ? owedThrough : lastMonth;
+        // One that is held may be a thief's. Its payer has yet to agree to its later months.
+        const earliest = last + 1n - most;
+        for (let month = nextMonth > earliest ? nextMonth : earliest; month <= last; month++) {
           const day = BigInt(Date.UTC(1970, Number(month)) / DAY_MILLIS);
           add(party, slotOf(month), {
             name,
             amount,
             paid: 0n,
             forgiven: 0n,
-            consent: held ? "offered" : "accepted",
+            consent: held && month > owedThrough ? "offered" : "accepted",
             day,
             secret: 0n,
           });
         }
       }
     }
-    const first = { party: this.options.party, mark: new Uint8Array(8), slot: 0n };
-    for (const { key, value } of await this.#list(sort, first, ({ party }) => party)) add(key.party, key.slot, value);
+    for (const { key, value } of await this.#byClaimKey(sort)) add(key.party, key.slot, value);
     return [...dues.values()];
   }
 
   async #tenants(): Promise<Rents> {
     const entries = await this.#list(sorts.tenants, this.options.party ?? 0n, (payer) => payer);
-    return new Map(entries.map(({ key, value }) => [key, value]));
+    return this.#withNotes(
+      CLAIMED_THROUGH,
+      new Map(entries.map(({ key, value }) => [key, value.map((terms) => ({ terms }))])),
+    );
   }
 
+  /** A motion whose time has come may have stopped some. Their months get claims only with the account's next action. */
   async #landlords(): Promise<Rents> {
     const { value, time } = await this.#read(queries.account(this.account));
-    const all = monthliesOf(value, time).filter(({ recipient }) => this.#isMeant(recipient));
-    return new Map(all.map(({ recipient }) => [recipient, all.filter((rent) => rent.recipient === recipient)]));
+    const present = monthliesOf(value, time);
+    const all = new Map<string, Rent & { readonly terms: Monthly }>(present.map((terms) => [terms.name, { terms }]));
+    const due = value?.extension?.pending?.due;
+    if (due !== undefined && due <= time) {
+      const [firstOpen = 0n] = openMonths(due);
+      for (const stored of monthliesOf(value, due - 1n)) {
+        const later = present.find(({ name }) => name === stored.name);
+        if (later && !later.held) continue;
+        all.set(stored.name, {
+          terms: later ?? stored,
+          hasEnded: !later,
+          owedThrough: stored.held ? undefined : firstOpen - 1n,
+        });
+      }
+    }
+    const rents = new Map<bigint, Rent[]>();
+    for (const rent of all.values()) {
+      const { recipient } = rent.terms;
+      if (this.#isMeant(recipient)) rents.set(recipient, [...(rents.get(recipient) ?? []), rent]);
+    }
+    return this.#withNotes(OWED_THROUGH, rents);
+  }
+
+  /** Where a tenant had no room for claims, the ledger has noted only the last month. */
+  async #withNotes(sort: Sort<ClaimKey, bigint>, rents: Rents): Promise<Rents> {
+    const hasStopped = ({ terms, hasEnded }: Rent) => hasEnded || terms.held;
+    if (this.#isBeforeVersion3() || ![...rents.values()].flat().some(hasStopped)) return rents;
+    const entries = await this.#byClaimKey(sort);
+    const notes = new Map(entries.map(({ key, value }) => [`${key.party} ${toHex(key.mark)}`, value]));
+    const noted = (party: bigint | undefined, rent: Rent): Rent => {
+      const owedThrough = hasStopped(rent) ? notes.get(`${party} ${toHex(markOf(rent.terms.name))}`) : undefined;
+      return owedThrough !== undefined && owedThrough > (rent.owedThrough ?? -1n) ? { ...rent, owedThrough } : rent;
+    };
+    return new Map([...rents].map(([party, own]) => [party, own.map((rent) => noted(party, rent))]));
+  }
+
+  #byClaimKey<V>(sort: Sort<ClaimKey, V>) {
+    return this.#list(sort, { party: this.options.party, mark: new Uint8Array(8), slot: 0n }, ({ party }) => party);
+  }
+
+  #isBeforeVersion3(): boolean {
+    return (this.client.verifier.version ?? 3n) < 3n;
   }
 
   /** Version 1 has no lists. */
@@ -213,8 +282,10 @@ export class Dues {
   }
 }
 
-const areSame = (some: readonly Terms[] = [], others: readonly Terms[] = []) =>
+const areSame = (some: readonly Rent[] = [], others: readonly Rent[] = []) =>
   some.length === others.length &&
-  some.every((rent, at) =>
-    (["name", "amount", "nextMonth", "held"] as const).every((term) => rent[term] === others[at]?.[term]),
+  some.every(
+    (rent, at) =>
+      rent.owedThrough === others[at]?.owedThrough &&
+      (["name", "amount", "nextMonth", "held"] as const).every((term) => rent.terms[term] === others[at]?.terms[term]),
   );

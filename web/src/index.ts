@@ -76,7 +76,7 @@ export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
-export { paymentOfOldRequest } from "./old-requests.ts";
+export { asSearched, paymentOfOldRequest } from "./old-requests.ts";
 export { type Opening, sealedReferenceIn } from "./opening.ts";
 export {
   AlreadyPaid,

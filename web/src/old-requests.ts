@@ -1,11 +1,12 @@
 /** Version 1 paid requests by plain transfers, which the ledger does not hold against them. Only the payer's statement shows those. */
-import type { Operation } from "./actions.ts";
+import { type Operation, SEARCHED } from "./actions.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import type { Line } from "./lines.ts";
 import { queries } from "./queries.ts";
 import { mayBeCalled, ReferenceReader } from "./reference-reader.ts";
 import { rowsBefore } from "./statement.ts";
+import type { Verifier } from "./verifier.ts";
 import { MAX_VARINT } from "./wire.ts";
 
 /** For a requester's clock, and for a transfer that was on its way at the move. */
@@ -35,4 +36,11 @@ export async function paymentOfOldRequest(
     }
   }
   return undefined;
+}
+
+/** What to sign once `paymentOfOldRequest` has been heeded. From version 3 on, the ledger pays an old request in no other form. */
+export function asSearched(request: Operation & { kind: "payRequest" }, verifier: Verifier): Operation {
+  const made = BigInt(request.made);
+  const needsTheWord = (verifier.version ?? 0n) >= 3n && !verifier.hadLeftVersion1Before(made * 1000n - SLACK_MILLIS);
+  return needsTheWord ? { ...request, made: made + SEARCHED } : request;
 }

@@ -3,7 +3,7 @@ import { Action, actionId, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { namesOnlyOlderThings } from "./numbered.ts";
-import { paymentOfOldRequest } from "./old-requests.ts";
+import { asSearched, paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
@@ -164,7 +164,8 @@ export class Outbox {
     const doubt = besideRent ? undefined : await this.#rents.doubtOf(operation).catch((error) => new NotSent(error));
     if (doubt) throw doubt;
     for (const action of this.stored()) this.member.reserve(action);
-    const signed = isPublic ? operation : await this.#sealedUnlessAName(operation).catch(notSent);
+    const plain = operation.kind === "payRequest" ? asSearched(operation, this.member.client.verifier) : operation;
+    const signed = isPublic ? plain : await this.#sealedUnlessAName(plain).catch(notSent);
     const action = await this.member.sign(signed, this.options).catch(notSent);
     // Signing waits for a node, and meanwhile another tab or process may have done the same.
     await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after));

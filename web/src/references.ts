@@ -3,7 +3,7 @@ import { accessOf } from "./access.ts";
 import { MAX_OTHER_NAMES, type Operation, salted } from "./actions.ts";
 import { markOf } from "./claims.ts";
 import type { Client } from "./client.ts";
-import { settledNamesOf } from "./collected.ts";
+import { hasSettledName, settledNamesOf } from "./collected.ts";
 import { Dues } from "./dues.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
@@ -57,9 +57,9 @@ export async function otherNamesOf(
   const byFolded = new Map(names.map((name) => [foldName(name), name]));
   if (byFolded.has(foldName(transfer.reference ?? ""))) return undefined;
   // A rent that was forgiven and has ended is in no list and on no line.
-  const settled = new Set(settledNamesOf(own, recipient));
+  if (hasSettledName(own, { name: transfer.reference ?? "", recipient })) return undefined;
+  const settled = new Set(settledNamesOf(own, accessOf(own, time), recipient));
   const beginningOf = (name: string) => toHex(markOf(name)).slice(0, 6);
-  if (settled.has(beginningOf(transfer.reference ?? ""))) return undefined;
   for (const name of byFolded.values()) settled.delete(beginningOf(name));
   const unnamed = [...settled].map((beginning) => fromHex(beginning.padEnd(16, "0")));
   return [...[...byFolded.values()].map(markOf), ...unnamed].slice(0, MAX_OTHER_NAMES);

@@ -78,3 +78,5 @@ export const SHARED_REFERENCES = byNumber(80, "accounts", KeyNumber);
 export const RUNS = ofAccount(4, fixed(16), RunRecord);
 export const REQUESTS_SUMMARY = ofAccount(5, Nothing, record({ completeFrom: varint, count: varint }));
 export const REQUESTS = ofAccount(6, fixed(8), record({ made: varint, byRow: flag }));
+export const OWED_THROUGH = ofAccount(36, ClaimKey, KeyNumber);
+export const CLAIMED_THROUGH = ofAccount(37, ClaimKey, KeyNumber);

@@ -7,7 +7,17 @@ import { buffer } from "node:stream/consumers";
 import { after, mock, test } from "node:test";
 import { hash } from "../src/crypto.ts";
 import { Frame, TaggedRequest } from "../src/frames.ts";
-import { AlreadyPaid, Client, Member, NotSent, Outbox, toHex } from "../src/index.ts";
+import {
+  AlreadyPaid,
+  asSearched,
+  Client,
+  Member,
+  meaningOf,
+  NotSent,
+  Outbox,
+  toHex,
+  type Verifier,
+} from "../src/index.ts";
 import { NO_LINES } from "../src/lines.ts";
 import { Account } from "../src/state.ts";
 import { concat, decode } from "../src/wire.ts";
@@ -69,4 +79,13 @@ test("without the statement it is not paid, unless the network never ran version
 test("nor on an old answer of version 1, which may hide the move", async () => {
   const outbox = await outboxOfANetworkFoundedIn(1n, true, NOW - 3_600_000n);
   await assert.rejects(outbox.send({ ...RENT, amount: 26n }), NotSent);
+});
+
+test("version 3 is told that an old request was searched for, and the outbox still knows that action as the request", () => {
+  const verifierOf = (version: bigint) =>
+    ({ version, hadLeftVersion1Before: (time: bigint) => TIME < time }) as Verifier;
+  const recent = { ...RENT, made: NOW / 1000n };
+  assert.deepEqual([asSearched(RENT, verifierOf(2n)), asSearched(recent, verifierOf(3n))], [RENT, recent]);
+  const signed = asSearched(RENT, verifierOf(3n));
+  assert.deepEqual([signed, meaningOf(signed, undefined)], [{ ...RENT, made: 1n << 51n }, RENT]);
 });

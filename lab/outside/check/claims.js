@@ -56,11 +56,6 @@ export class Claims {
     return { isUnclaimed: isUnclaimed && !hasMandate && !isInDoubt, objections: { ...objections, 'cannot tell': isInDoubt, 'not due': isUnclaimed && hasMandate && !isInDoubt }, effect };
   }
 
-  /** Whether the claim that is paid first has not yet had so much. */
-  awaits(named, amount, time) {
-    return this.#payable(named, time)[0]?.paid < amount;
-  }
-
   /** Whether the two have a claim that a sealed transfer with those marks does not rule out. */
   hasBesides(creditor, debtor, marks) {
     const all = [...this.#written.values()].flatMap((slots) => [...slots.values()]).filter((claim) => claim.creditor === creditor && claim.debtor === debtor);

@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -12,6 +13,7 @@ import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +47,13 @@ public final class Dues {
 
     public interface Reader {
         <T> Reading<T> read(Query<T> query);
+    }
+
+    /** @param owedThrough the last month that is owed though the rent is held or has ended, or -1 */
+    private record Rent(Tenancy terms, boolean hasEnded, long owedThrough) {
+        boolean hasStopped() {
+            return hasEnded || terms.held();
+        }
     }
 
     private final Reader reader;
@@ -101,7 +110,7 @@ public final class Dues {
     }
 
     public Receivables receivables() {
-        List<Due> all = steadily(Sorts.CLAIMS, this::tenants);
+        List<Due> all = steadily(Sorts.CLAIMS, this::rentsToIt);
         var accepted = new HashSet<Long>();
         if (!isInVersion1() && all.stream().anyMatch(due -> due.key().isOfRent())) {
             forEach(Sorts.ACCEPTED_TENANTS, party.orElse(0), this::isMeant, (tenant, _) -> accepted.add(tenant));
@@ -115,13 +124,13 @@ public final class Dues {
     /** Those of the {@link #receivables} that are owed. For a party that is {@linkplain #with named} it gives all, so that a first rent can be collected. */
     public List<Due> owedTo() {
         return party.isPresent()
-                ? steadily(Sorts.CLAIMS, this::tenants)
+                ? steadily(Sorts.CLAIMS, this::rentsToIt)
                 : receivables().owed();
     }
 
     /** By creditor. */
     public List<Due> owedBy() {
-        return steadily(Sorts.DEBTS, this::landlords);
+        return steadily(Sorts.DEBTS, this::ownRents);
     }
 
     /** The invoices to it that it has not accepted. Anybody can send one. */
@@ -152,7 +161,10 @@ public final class Dues {
 
     /** Its own monthly payments, by recipient. */
     public Map<Long, List<Tenancy>> landlords() {
-        Reading<Account> own = reader.read(new Query.OfAccount(account));
+        return landlordsIn(reader.read(new Query.OfAccount(account)));
+    }
+
+    private Map<Long, List<Tenancy>> landlordsIn(Reading<Account> own) {
         var all = new HashMap<Long, List<Tenancy>>();
         own.value().ifPresent(found -> {
             Access access = found.accessAt(own.block().timeMillis());
@@ -164,16 +176,70 @@ public final class Dues {
         return all;
     }
 
+    private Map<Long, List<Rent>> rentsToIt() {
+        return withNotes(Sorts.CLAIMED_THROUGH, asRents(tenants()));
+    }
+
+    /** A motion whose time has come may have stopped some. Their months get claims only with the account's next action. */
+    private Map<Long, List<Rent>> ownRents() {
+        Reading<Account> own = reader.read(new Query.OfAccount(account));
+        Map<Long, List<Rent>> rents = asRents(landlordsIn(own));
+        own.value().flatMap(Account::extended).ifPresent(stored -> {
+            Access present = stored.at(own.block().timeMillis());
+            stored.monthlies()
+                    .filter(rent ->
+                            isMeant(rent.recipient()) && !present.mandates().contains(rent))
+                    .forEach(rent -> {
+                        long last = rent.held()
+                                ? -1
+                                : Months.earliestAt(
+                                                stored.pending().orElseThrow().dueMillis())
+                                        - 1;
+                        List<Rent> between = rents.computeIfAbsent(rent.recipient(), _ -> new ArrayList<>());
+                        if (present.mandate(rent.name()).isEmpty()) {
+                            between.add(new Rent(
+                                    new Tenancy(rent.name(), rent.amount(), rent.nextMonth(), false, false),
+                                    true,
+                                    last));
+                        } else {
+                            between.replaceAll(held ->
+                                    held.terms.name().equals(rent.name()) ? new Rent(held.terms, false, last) : held);
+                        }
+                    });
+        });
+        return withNotes(Sorts.OWED_THROUGH, rents);
+    }
+
+    private static Map<Long, List<Rent>> asRents(Map<Long, List<Tenancy>> tenancies) {
+        var rents = new HashMap<Long, List<Rent>>();
+        tenancies.forEach((other, all) -> all.forEach(
+                terms -> rents.computeIfAbsent(other, _ -> new ArrayList<>()).add(new Rent(terms, false, -1))));
+        return rents;
+    }
+
+    /** Where a tenant had no room for claims, the ledger has noted only the last month. */
+    private Map<Long, List<Rent>> withNotes(Sort<ClaimKey, Long> sort, Map<Long, List<Rent>> rents) {
+        if (version() >= Version.THIRD
+                && rents.values().stream().flatMap(List::stream).anyMatch(Rent::hasStopped)) {
+            Map<ClaimKey, Long> notes = byClaimKey(sort);
+            rents.forEach((other, between) -> between.replaceAll(rent -> {
+                long noted = notes.getOrDefault(ClaimKey.of(other, rent.terms.name(), 0), -1L);
+                return new Rent(rent.terms, rent.hasEnded, Math.max(rent.owedThrough, noted));
+            }));
+        }
+        return rents;
+    }
+
     /** The rents and the claims are read at different blocks. They fit together for each party whose rents are the same before and after. */
-    private List<Due> steadily(Sort<ClaimKey, Claim> sort, Supplier<Map<Long, List<Tenancy>>> readRents) {
+    private List<Due> steadily(Sort<ClaimKey, Claim> sort, Supplier<Map<Long, List<Rent>>> readRents) {
         long month = Months.at(reader.read(new Query.OfAccount(account)).block().timeMillis(), ZoneId.systemDefault());
         var all = new TreeMap<ClaimKey, Due>();
-        Map<Long, List<Tenancy>> rents = readRents.get();
+        Map<Long, List<Rent>> rents = readRents.get();
         Predicate<Long> isWanted = _ -> true;
         for (int reading = 1; ; reading++) {
-            Map<Long, List<Tenancy>> before = rents;
+            Map<Long, List<Rent>> before = rents;
             SortedMap<ClaimKey, Due> dues = read(sort, before, month);
-            Map<Long, List<Tenancy>> after = reading == MAX_READINGS ? before : readRents.get();
+            Map<Long, List<Rent>> after = reading == MAX_READINGS ? before : readRents.get();
             Set<Long> unsteady = Stream.concat(before.keySet().stream(), after.keySet().stream())
                     .filter(isWanted.and(other -> !Objects.equals(before.get(other), after.get(other))))
                     .collect(Collectors.toSet());
@@ -188,21 +254,27 @@ public final class Dues {
         }
     }
 
-    private SortedMap<ClaimKey, Due> read(Sort<ClaimKey, Claim> sort, Map<Long, List<Tenancy>> rents, long month) {
+    private SortedMap<ClaimKey, Due> read(Sort<ClaimKey, Claim> sort, Map<Long, List<Rent>> rents, long month) {
         var claims = new HashMap<ClaimKey, Claim>();
         var mandates = new HashMap<ClaimKey, Tenancy>();
         rents.forEach((other, own) -> own.forEach(rent -> {
-            ClaimKey named = ClaimKey.of(other, rent.name(), 0);
-            mandates.put(named, rent);
-            // One that is held may be a thief's. Its payer has yet to agree to its months.
-            Months.owed(rent.nextMonth(), month)
+            Tenancy terms = rent.terms;
+            ClaimKey named = ClaimKey.of(other, terms.name(), 0);
+            if (!rent.hasEnded) {
+                mandates.put(named, terms);
+            }
+            // One that is held may be a thief's. Its payer has yet to agree to its later months.
+            Months.owed(terms.nextMonth(), rent.hasEnded ? rent.owedThrough : month, version())
                     .forEach(owed -> claims.put(
                             named.withSlot(ClaimKey.slotOf(owed)),
-                            Claim.ofRent(rent.name(), rent.amount(), owed)
-                                    .withConsent(rent.held() ? Claim.Consent.OFFERED : Claim.Consent.ACCEPTED)));
+                            Claim.ofRent(terms.name(), terms.amount(), owed)
+                                    .withConsent(
+                                            terms.held() && owed > rent.owedThrough
+                                                    ? Claim.Consent.OFFERED
+                                                    : Claim.Consent.ACCEPTED)));
         }));
         if (!isInVersion1()) {
-            forEach(sort, ClaimKey.firstOf(party.orElse(ClaimKey.ANYBODY)), key -> isMeant(key.party()), claims::put);
+            claims.putAll(byClaimKey(sort));
         }
         boolean isCreditor = sort.equals(Sorts.CLAIMS) || sort.equals(Sorts.SETTLED);
         var dues = new TreeMap<ClaimKey, Due>();
@@ -215,6 +287,12 @@ public final class Dues {
                         claim,
                         Optional.ofNullable(mandates.get(key.withSlot(0))).filter(_ -> key.isOfRent()))));
         return dues;
+    }
+
+    private <V> Map<ClaimKey, V> byClaimKey(Sort<ClaimKey, V> sort) {
+        var all = new HashMap<ClaimKey, V>();
+        forEach(sort, ClaimKey.firstOf(party.orElse(ClaimKey.ANYBODY)), key -> isMeant(key.party()), all::put);
+        return all;
     }
 
     private <K, V> void forEach(Sort<K, V> sort, K first, Predicate<K> isWanted, BiConsumer<K, V> visitor) {
@@ -232,6 +310,12 @@ public final class Dues {
 
     private boolean isMeant(long other) {
         return party.orElse(other) == other;
+    }
+
+    private int version() {
+        return verifier.lineage()
+                .map(known -> known.newest().roster().version())
+                .orElse(Version.newest());
     }
 
     /** It has no claims, and shows any account. */

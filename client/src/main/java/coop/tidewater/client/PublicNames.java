@@ -36,11 +36,10 @@ public final class PublicNames {
                 .distinct()
                 .toList();
         // A rent that was forgiven and has ended is in no list and on no line.
-        Collected settled = reading.value().orElseThrow().collected();
-        long own = ClaimKey.markOf(reference);
-        return marks.contains(own)
-                        || !settled.namesBesides(recipient, List.of(own))
-                                .equals(settled.namesBesides(recipient, List.of()))
+        Account own = reading.value().orElseThrow();
+        Collected settled =
+                own.collected().explainedBy(own.accessAt(reading.block().timeMillis()));
+        return marks.contains(ClaimKey.markOf(reference)) || settled.hasName(reference, recipient)
                 ? Optional.empty()
                 : Optional.of(Stream.concat(marks.stream(), settled.namesBesides(recipient, marks).stream())
                         .limit(SealedTransfer.MAX_NAMES)

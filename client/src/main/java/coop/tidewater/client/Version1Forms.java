@@ -46,6 +46,14 @@ public final class Version1Forms {
         return new EqualPayments(client, payer, present).newestSince(1000 * fromSecond, request.transfer());
     }
 
+    /** What to sign once {@link #paymentOf} has been heeded. From version 3 on, the ledger pays an old request in no other form. */
+    public static Operation.PayRequest searched(Operation.PayRequest request, Verifier verifier) {
+        boolean needsTheWord = verifier.lineage()
+                .filter(known -> known.newest().roster().version() >= Version.THIRD && !isAfterVersion1(request, known))
+                .isPresent();
+        return needsTheWord ? request.asSearched() : request;
+    }
+
     private static boolean isAfterVersion1(Operation.PayRequest request, Lineage known) {
         return known.genesis().roster().version() > Version.FIRST
                 || known.changes().stream()

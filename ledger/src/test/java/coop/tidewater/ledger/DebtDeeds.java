@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.ModelTab.Debt;
 import coop.tidewater.ledger.Townsfolk.Deed;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -127,12 +128,20 @@ final class DebtDeeds {
         }
         Operation payment = switch (folk.random.nextInt(8)) {
             case 0, 1 -> request.transfer();
-            case 2, 3 -> request;
+            case 2, 3 -> perhapsSearched(tab.debtor, request);
             case 4 -> byLink(tab, amount, 0);
             case 5 -> sealed(tab, amount);
             default -> run(tab);
         };
         return List.of(new Deed(tab.debtor, payment));
+    }
+
+    /** Some programs search the statement for a payment under version 1, and some do not. */
+    private Operation perhapsSearched(long payer, Operation.PayRequest request) {
+        boolean findsNone = request.madeSecond() <= model.lastSecondOfVersion1
+                && folk.committee().roster().version() >= Version.THIRD
+                && !model.wasPaidInVersion1(payer, request.transfer());
+        return findsNone && !folk.oneIn(4) ? request.asSearched() : request;
     }
 
     private Operation byLink(ModelTab tab, long amount, int secret) {

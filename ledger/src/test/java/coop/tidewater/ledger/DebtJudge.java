@@ -24,23 +24,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Holds each outcome and each balance of a ledger against the {@link DebtModel}. Keys and locks are taken on the ledger's word. */
+/** Holds each outcome, balance and list of a ledger against the {@link DebtModel}. Keys and locks are taken on the ledger's word. */
 final class DebtJudge {
-    /** The ledger's open bugs are told by their circumstances. */
-    enum Cause {
-        UNKNOWN,
-        SEALED_AFTER_UPGRADE
-    }
-
     /** Its first line says what differs, and the rest what led there. */
     static final class Disagreement extends AssertionError {
         private static final long serialVersionUID = 1;
 
-        final Cause likelyCause;
-
-        Disagreement(String message, Cause likelyCause) {
+        Disagreement(String message) {
             super(message);
-            this.likelyCause = likelyCause;
         }
     }
 
@@ -50,6 +41,7 @@ final class DebtJudge {
     private final Ledger ledger;
     private final Townsfolk folk;
     private final DebtModel model;
+    private final DebtLists lists;
     private final Consumer<String> seen;
     private final List<Supplier<String>> story = new ArrayList<>();
     private final List<ModelTab> justEnded = new ArrayList<>();
@@ -58,6 +50,7 @@ final class DebtJudge {
         this.ledger = ledger;
         this.folk = folk;
         this.model = model;
+        this.lists = new DebtLists(folk);
         this.seen = seen;
     }
 
@@ -82,9 +75,12 @@ final class DebtJudge {
         justEnded.clear();
         for (long account = 0; account < Town.MEMBERS; account++) {
             if (folk.account(account).balance() != model.balance(account)) {
-                throw disagreement("the balance of " + account + " differs", Cause.UNKNOWN);
+                throw disagreement("the balance of " + account + " differs");
             }
         }
+        lists.differenceFrom(model).ifPresent(what -> {
+            throw disagreement(what);
+        });
     }
 
     private void check(Action action, Outcome outcome) {
@@ -93,7 +89,11 @@ final class DebtJudge {
         boolean isFirstOfficer = signer == DebtDeeds.TRUSTEES.getFirst();
         switch (action.operation()) {
             case Operation.Transfer transfer -> compare("transfer", verdict, model.transfer(signer, transfer));
-            case SealedTransfer transfer -> compare("sealed", verdict, model.sealed(signer, transfer));
+            case SealedTransfer transfer ->
+                compare(
+                        "sealed",
+                        verdict,
+                        model.sealed(signer, transfer).or(Verdict.UNSEEN_NAME, lacksOlderNames(signer, transfer)));
             case Operation.PayRequest request ->
                 compare(
                         ClaimCode.in(request.madeSecond()).isPresent() ? "link" : "request",
@@ -149,6 +149,15 @@ final class DebtJudge {
         }
     }
 
+    /** A program that was written for version 2 does not say that it has looked at that version's marks. */
+    private boolean lacksOlderNames(long payer, SealedTransfer transfer) {
+        return ModelTab.firstOpenMonth(folk.nowMillis()) <= lastMonthOfVersion2
+                && !transfer.otherNames().contains(0L)
+                && model.tabs()
+                        .anyMatch(tab ->
+                                tab.debtor == payer && tab.hasSettledFrom(ModelTab.firstOpenMonth(folk.nowMillis())));
+    }
+
     /** Tells the model of a change of keys, unless it still waits. */
     void carryIfDue(long account, Motion motion, long sinceMillis) {
         Access access = folk.access(account);
@@ -167,8 +176,7 @@ final class DebtJudge {
                 .or(verdict, anyRefusalWillDo && verdict != Verdict.DONE)
                 .allowed()
                 .contains(verdict)) {
-            throw disagreement(
-                    "%s got %s, and the model expects %s".formatted(deed, verdict, answer), causeOf(deed, verdict));
+            throw disagreement("%s got %s, and the model expects %s".formatted(deed, verdict, answer));
         }
         if (verdict == Verdict.DONE || verdict == Verdict.PAYER_SHORT) {
             answer.effect().run();
@@ -186,7 +194,7 @@ final class DebtJudge {
         List<Debt> owed = tab.payable(true);
         if (listed.values().stream().mapToLong(Claim::left).sum()
                 != owed.stream().mapToLong(Debt::left).sum()) {
-            throw disagreement("an ended mandate leaves another sum owed\n" + listed, Cause.UNKNOWN);
+            throw disagreement("an ended mandate leaves another sum owed\n" + listed);
         }
         if (listed.entrySet().stream()
                 .allMatch(month -> tab.months.containsKey(month.getKey())
@@ -195,7 +203,7 @@ final class DebtJudge {
             return;
         }
         if (!areQuotasFull) {
-            throw disagreement("an ended mandate leaves other months owed\n" + listed, Cause.UNKNOWN);
+            throw disagreement("an ended mandate leaves other months owed\n" + listed);
         }
         seen.accept("months added up");
         tab.months.values().removeIf(Debt::isOpen);
@@ -208,26 +216,16 @@ final class DebtJudge {
         });
     }
 
-    private Cause causeOf(String deed, Verdict verdict) {
-        return deed.equals("sealed")
-                        && verdict == Verdict.DONE
-                        && ModelTab.firstOpenMonth(folk.nowMillis()) <= lastMonthOfVersion2
-                ? Cause.SEALED_AFTER_UPGRADE
-                : Cause.UNKNOWN;
-    }
-
-    private Disagreement disagreement(String what, Cause likelyCause) {
-        return new Disagreement(
-                String.join(
-                        "\n",
-                        what,
-                        story.stream().map(Supplier::get).collect(Collectors.joining("\n")),
-                        model.tabs()
-                                .filter(tab -> tab.rent != null
-                                        || !tab.months.isEmpty()
-                                        || tab.invoiceAndRefund().findAny().isPresent())
-                                .map(ModelTab::toString)
-                                .collect(Collectors.joining("\n"))),
-                likelyCause);
+    private Disagreement disagreement(String what) {
+        return new Disagreement(String.join(
+                "\n",
+                what,
+                story.stream().map(Supplier::get).collect(Collectors.joining("\n")),
+                model.tabs()
+                        .filter(tab -> tab.rent != null
+                                || !tab.months.isEmpty()
+                                || tab.invoiceAndRefund().findAny().isPresent())
+                        .map(ModelTab::toString)
+                        .collect(Collectors.joining("\n"))));
     }
 }

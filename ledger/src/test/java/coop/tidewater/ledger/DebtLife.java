@@ -11,6 +11,7 @@ import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
@@ -34,7 +35,7 @@ final class DebtLife {
     private static final long CROWDER = 7;
     private static final int CROWD = 1_500;
     private static final long WEALTH = 1_000_000;
-    /** A month lapses after ten years, which the model leaves out. */
+    /** Under version 2 a month lapses after ten years, which the model leaves out. */
     private static final long END_MILLIS = Duration.ofDays(9 * 365).toMillis();
 
     private final Town town;
@@ -47,17 +48,26 @@ final class DebtLife {
 
     /** @param seen is told what kinds of things happen */
     DebtLife(long seed, int version, Consumer<String> seen) {
-        this.town = Town.inVersion(version);
+        var past = new Version1Past(new Random(new Random(~seed).nextLong()));
+        this.town = version == Version.FIRST ? Town.inVersion(version, past::recordOf) : Town.inVersion(version);
         this.ledger = town.open();
         this.folk = new Townsfolk(new Random(new Random(seed).nextLong()), town, ledger);
         this.deeds = new DebtDeeds(folk, model);
         this.judge = new DebtJudge(ledger, folk, model, seen);
         this.seen = seen;
+        if (version == Version.FIRST) {
+            town.pass(past.moveMillis - town.nowMillis());
+            past.tell(model);
+            enact(new Change.Upgrade(Version.SECOND, 0));
+            town.pass(1); // Until its clock goes on, the network counts as standing still.
+        } else {
+            town.pass(Duration.ofDays(folk.random.nextInt(1, 365)).toMillis());
+        }
+        model.passTo(town.nowMillis());
         found();
     }
 
     private void found() {
-        town.pass(Duration.ofDays(folk.random.nextInt(1, 365)).toMillis());
         enact(new Change.Issue(EMPLOYER, WEALTH));
         model.credit(EMPLOYER, WEALTH);
         List<Board.Trustee> trustees = TRUSTEES.stream()
@@ -70,10 +80,18 @@ final class DebtLife {
                 DebtDeeds.vote(TREASURY, new Motion.Appoint(Board.ofOfficers(trustees, 2)))));
         var allowance = new Mandate.Allowance(deeds.keyOf(BOOKKEEPER), "books", BOOKKEEPER, WEALTH, 0, 0);
         order(folk.asTrustees(TREASURY, new Operation.Vote(TREASURY, new Motion.Grant(allowance))));
-        model.passTo(town.nowMillis());
     }
 
+    /** It waits out the month of a rent that only version 1's spelling names (journal/bug-rules-leads-closed-accounts.md). */
     void upgrade() {
+        long month = ModelTab.firstOpenMonth(town.nowMillis());
+        if (model.lastSecondOfVersion1 >= 0
+                && PEOPLE.stream()
+                        .anyMatch(one -> folk.account(one).collected().of("", one, month, folk.access(one))
+                                == Collected.Known.UNKNOWN)) {
+            town.pass(Duration.ofDays(32).toMillis());
+            model.passTo(town.nowMillis());
+        }
         judge.lastMonthOfVersion2 = ModelTab.lastOpenMonth(town.nowMillis());
         enact(new Change.Upgrade(Version.THIRD, 0));
     }

@@ -50,7 +50,10 @@ final class DebtModel {
     private final Map<Request, Set<Long>> paidRows = new HashMap<>();
 
     private final Map<Run, List<Operation.Transfer>> runs = new HashMap<>();
+    private final Set<Request> paidInVersion1 = new HashSet<>();
     private long nowMillis;
+
+    long lastSecondOfVersion1 = -1;
 
     ModelTab tab(long debtor, long creditor, String name) {
         return tabs.computeIfAbsent(
@@ -101,7 +104,20 @@ final class DebtModel {
                 : REFUSED;
     }
 
-    ModelAnswer request(long payer, Operation.PayRequest request) {
+    void payInVersion1(long payer, Operation.Transfer request) {
+        paidInVersion1.add(termsOf(payer, request));
+    }
+
+    boolean wasPaidInVersion1(long payer, Operation.Transfer request) {
+        return paidInVersion1.contains(termsOf(payer, request));
+    }
+
+    private Request termsOf(long payer, Operation.Transfer request) {
+        return new Request(tab(payer, request.recipient(), request.reference()), request.amount());
+    }
+
+    ModelAnswer request(long payer, Operation.PayRequest signed) {
+        Operation.PayRequest request = signed.asAsked();
         ModelTab tab = tab(payer, request.recipient(), request.reference());
         Optional<ClaimCode> code = ClaimCode.in(request.madeSecond());
         ModelAnswer first = code.map(link -> payByLink(payer, request, link))
@@ -110,10 +126,15 @@ final class DebtModel {
             return first;
         }
         var terms = new Request(tab, request.amount());
+        if (!signed.isSearched() && request.madeSecond() <= lastSecondOfVersion1) {
+            first = paidInVersion1.contains(terms) ? REFUSED : first.or(Verdict.CANNOT_TELL, true);
+        }
         ModelAnswer answer = first.then(() -> paidRequests.put(terms, request.madeSecond()));
         if (timesOf(terms).findAny().isPresent()) {
-            boolean mayPassForNew =
-                    mayHaveForgotten(payer) && timesOf(terms).allMatch(time -> time < request.madeSecond());
+            // A row's mark may go without a trace, and a request that is made afterwards is then a new one.
+            boolean mayPassForNew = mayHaveForgotten(payer)
+                    && !paidRequests.containsKey(terms)
+                    && timesOf(terms).allMatch(time -> time < request.madeSecond());
             ModelAnswer repeat = repeat(terms, request.madeSecond());
             answer = mayPassForNew ? answer.or(repeat) : repeat;
         }
@@ -129,7 +150,7 @@ final class DebtModel {
     private ModelAnswer repeat(Request terms, long madeSecond) {
         List<Debt> owed = terms.tab.payable(false);
         boolean isTheSame = madeSecond != 0 && timesOf(terms).anyMatch(time -> time == madeSecond);
-        return REFUSED.or(Verdict.ALREADY_PAID, isTheSame || owed.isEmpty() || owed.getFirst().paid >= terms.amount);
+        return REFUSED.or(Verdict.ALREADY_PAID, isTheSame || owed.isEmpty());
     }
 
     private ModelAnswer payByLink(long payer, Operation.PayRequest request, ClaimCode code) {
@@ -161,7 +182,7 @@ final class DebtModel {
         var terms = new Request(tab, row.amount());
         ModelAnswer answer = payByName(tab, row.amount(), isBare);
         if (!isBare && isOrdinary(tab) && paidRequests.containsKey(terms)) {
-            answer = mayHaveForgotten(payer) ? answer.or(Verdict.ALREADY_PAID, true) : only(Verdict.ALREADY_PAID);
+            answer = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer));
         }
         return isBare
                 ? answer

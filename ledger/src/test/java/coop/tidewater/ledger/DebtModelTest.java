@@ -2,20 +2,15 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.DebtJudge.Cause;
 import coop.tidewater.protocol.Version;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger pays what the {@link DebtModel} says is owed, and no more. {@code -Dseeds=N -DfirstSeed=N} runs other seeds. */
 class DebtModelTest {
@@ -25,17 +20,8 @@ class DebtModelTest {
 
     @Test
     void theLedgerAgreesWithTheModel() {
-        long first = Long.getLong("firstSeed", 0);
-        Map<Cause, List<Long>> cutShort = new ConcurrentSkipListMap<>();
-        LongStream.range(first, first + Long.getLong("seeds", 200))
-                .parallel()
-                .forEach(seed -> openBugIn(seed)
-                        .ifPresent(bug -> cutShort.computeIfAbsent(bug, _ -> new CopyOnWriteArrayList<>())
-                                .add(seed)));
+        seeds().forEach(this::agreesIn);
 
-        if (Boolean.getBoolean("tell")) {
-            cutShort.forEach((bug, seeds) -> System.out.println(bug + " " + seeds.size() + " " + seeds));
-        }
         assertThat(seen)
                 .containsAll(Stream.of(
                                 "transfer sealed request link row approval allowance collect grant confirm cancel BILL ACCEPT DECLINE FORGIVE REFUND RotateKey KeepOnly Revoke"
@@ -53,6 +39,12 @@ class DebtModelTest {
     }
 
     @Test
+    void alsoAfterTheMoveFromVersion1() {
+        seeds().filter(seed -> seed % 4 == 0)
+                .forEach(seed -> agreesIn(seed, () -> upgraded(seed, Version.FIRST, (int) (seed % 5) * 5)));
+    }
+
+    @Test
     void itFindsTheWrongPaymentsOfVersion2() {
         assertThat(LongStream.range(0, 200)
                         .parallel()
@@ -64,41 +56,51 @@ class DebtModelTest {
 
     @Test
     void aMonthThatBouncedStaysOwedThoughTheQuotaIsFull() {
-        assertThat(openBugIn(596)).isEmpty();
+        agreesIn(596);
     }
 
     @Test
     void anOwedMonthOfAHeldRentCanBeForgivenThoughTheQuotaWasFull() {
-        assertThat(openBugIn(560)).isEmpty();
+        agreesIn(560);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-model-3: a sealed payment ignores version 2's marks",
-            withExceptions = AssertionError.class)
     void aSealedPaymentDoesNotPayAMonthOfVersion2Again() {
-        assertThat(openBugIn(123)).isEmpty();
+        agreesIn(123);
     }
 
-    /** A life ends at its first disagreement. Any but an open bug's fails the test. */
-    private Optional<Cause> openBugIn(long seed) {
+    @Test
+    void aRowThatVersion2DidNotCountForItsRentIsNotHeldAgainstVersion3() {
+        agreesIn(1_003_398);
+    }
+
+    private static LongStream seeds() {
+        long first = Long.getLong("firstSeed", 0);
+        return LongStream.range(first, first + Long.getLong("seeds", 200)).parallel();
+    }
+
+    private void agreesIn(long seed) {
+        agreesIn(
+                seed,
+                () -> seed % 3 == 0
+                        ? upgraded(seed, Version.SECOND, STEPS / 3)
+                        : new DebtLife(seed, Version.THIRD, seen::add));
+    }
+
+    private static void agreesIn(long seed, Supplier<DebtLife> life) {
         try {
-            live(seed % 3 == 0 ? upgraded(seed, STEPS / 3) : new DebtLife(seed, Version.THIRD, seen::add));
-            return Optional.empty();
+            live(life.get());
         } catch (RuntimeException | AssertionError e) {
-            if (e instanceof DebtJudge.Disagreement found && found.likelyCause != Cause.UNKNOWN) {
-                return Optional.of(found.likelyCause);
-            }
             throw new AssertionError("seed " + seed, e);
         }
     }
 
     /** It has lived under version 2 for so many steps, or until just before that version's first wrong answer. */
-    static DebtLife upgraded(long seed, int steps) {
-        var life = new DebtLife(seed, Version.SECOND, _ -> {});
+    private static DebtLife upgraded(long seed, int foundingVersion, int steps) {
+        var life = new DebtLife(seed, foundingVersion, _ -> {});
         for (int step = 0; step < steps; step++) {
             if (disagreement(life::calmStep).isPresent()) {
-                return upgraded(seed, step);
+                return upgraded(seed, foundingVersion, step);
             }
         }
         life.upgrade();

@@ -19,9 +19,11 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
@@ -33,6 +35,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.Duration;
 import java.time.OffsetDateTime;
@@ -105,6 +108,19 @@ class OwedOrPaidTest {
 
         assertThat(byRow("Rent", 30, "")).isEqualTo(DONE);
         assertThat(owedToLandlord()).isEmpty();
+    }
+
+    @Test
+    void theNextSuchRowDoesNotGoOnToAnInvoiceOfThatName() {
+        bill(LANDLORD, TENANT, "Rent", 5);
+        byHand(5, "Rent");
+        grant("Rent", 30, JANUARY);
+        passUntil(FEBRUARY);
+        cancel("Rent");
+        var row = new Operation.Transfer(LANDLORD, 30);
+
+        assertThat(town.perform(ledger, TENANT, new PaymentRun("Rent", List.of(row, row)).batch(0)))
+                .isEqualTo(Outcome.DONE);
     }
 
     @Test
@@ -324,20 +340,84 @@ class OwedOrPaidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-17: a forgotten request stops no row", withExceptions = AssertionError.class)
-    void norDoManyOtherRequests() {
+    void aRequestWhoseMarkHadNoRoomIsPaidNeitherByARowNorUnderANewDate() {
         payRequestsWithoutRoom(40);
 
-        assertThat(byRow("Bills", 1, "No. 0")).isNotEqualTo(DONE);
+        assertThat(List.of(byRow("Bills", 1, "No. 0"), byNewRequest("No. 0"))).containsOnly(CANNOT_TELL);
+        assertThat(List.of(byNewRequest("No. 40"), byRow("May", 1, "Wage"), byRow("June", 1, "Wage")))
+                .containsOnly(DONE);
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-17: a transfer leaves no mark (k-18)", withExceptions = AssertionError.class)
-    void norIsARequestPaidAgainThatWasPaidAsVersion1Did() {
-        byHand(1, "No. 0");
+    void norByARowIfVersion2HasDroppedIt() {
+        foundInVersion2();
+        payRequestsWithoutRoom(40);
+        upgrade();
+        assertThat(byRow("Bills", 1, "No. 0")).isEqualTo(CANNOT_TELL);
 
-        assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. 0", 0)))
-                .isNotEqualTo(DONE);
+        assertThat(List.of(byNewRequest("No. 40"), byRow("Wages", 1, ""), byRow("More bills", 1, "No. 0")))
+                .containsExactly(DONE, DONE, CANNOT_TELL);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-17: a row's mark goes without a trace", withExceptions = AssertionError.class)
+    void aRowWhoseMarkHadNoRoomStopsARequestThatIsMadeLater() {
+        payRequestsWithoutRoom(32);
+        byRow("Bills", 1, "No. 40");
+        passDays(1);
+
+        assertThat(byNewRequest("No. 40")).isNotEqualTo(DONE);
+    }
+
+    @Test
+    void aSealedPaymentIsDoneOnlyIfItsSignerHasLookedAtVersion2sMarks() {
+        foundInVersion2();
+        grant("Rent", 30, JANUARY);
+        forgive("Rent", ClaimKey.slotOf(JANUARY), 30);
+        cancel("Rent");
+        upgrade();
+        Collected settled = ledger.account(TENANT).orElseThrow().collected();
+
+        assertThat(Stream.of("rent", "Eggs").map(name -> settled.hasName(name, LANDLORD)))
+                .containsExactly(true, false);
+        assertThat(List.of(sealedBesides(List.of()), sealedBesides(settled.namesBesides(LANDLORD, List.of()))))
+                .containsExactly(Verdict.UNSEEN_NAME, DONE);
+    }
+
+    private Verdict sealedBesides(List<Long> names) {
+        var envelope = Operation.Publish.unsalted(Post.mailboxOf(LANDLORD), new byte[1]);
+        return perform(TENANT, new SealedTransfer(1, Opening.of("Eggs").commitment(), names, envelope));
+    }
+
+    private Verdict byNewRequest(String reference) {
+        return perform(TENANT, new Operation.PayRequest(LANDLORD, 1, reference, town.nowMillis() / 1000));
+    }
+
+    private void foundInVersion2() {
+        town = Town.inVersion(Version.SECOND);
+        ledger = town.open();
+    }
+
+    private void upgrade() {
+        assertThat(town.vote(ledger, new Change.Upgrade(Version.THIRD, 0))).isEqualTo(DONE);
+    }
+
+    @Test
+    void aRequestFromVersion1IsPaidOnlyOnTheWordThatTheStatementWasSearched() {
+        town = Town.inVersion(Version.FIRST);
+        ledger = town.open();
+        town.vote(ledger, new Change.Upgrade(Version.SECOND, 0));
+        var undated = new Operation.PayRequest(LANDLORD, 1, "No. 0", 0);
+        var unnamed = new Operation.PayRequest(LANDLORD, 1, "", town.nowMillis() / 1000);
+        assertThat(perform(TENANT, undated.asSearched())).as("under version 2").isEqualTo(NOT_DUE);
+        upgrade();
+        passDays(1);
+
+        for (Operation.PayRequest old : List.of(undated, unnamed)) {
+            assertThat(Stream.of(old, old.asSearched(), old.asSearched(), old).map(each -> perform(TENANT, each)))
+                    .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID, ALREADY_PAID);
+        }
+        assertThat(byNewRequest("No. 1")).isEqualTo(DONE);
     }
 
     @Test
@@ -403,7 +483,6 @@ class OwedOrPaidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-5: ten years are the most that a rent owes", withExceptions = AssertionError.class)
     void norAfterTenYears() {
         grant("Rent", 1, JANUARY);
         passUntil(121);
@@ -469,9 +548,6 @@ class OwedOrPaidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-model-4: any larger part passes for an equal one",
-            withExceptions = AssertionError.class)
     void aPartThatIsOwedIsNotCalledPaid() {
         grant("Rent", 30, JANUARY);
         perform(TENANT, new Operation.PayRequest(LANDLORD, 10, "Rent", town.nowMillis() / 1000));
@@ -480,15 +556,18 @@ class OwedOrPaidTest {
         byHand(20, "Rent");
 
         assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 10, "Rent", town.nowMillis() / 1000)))
-                .isNotEqualTo(ALREADY_PAID);
+                .isEqualTo(CANNOT_TELL);
     }
 
     @Test
-    @ExpectedToFail(value = "bug-model-4-and-6: only the tenant has the note", withExceptions = AssertionError.class)
-    void aLandlordSeesWhatIsOwedOfARentHeldWithoutRoom() {
+    void aLandlordsTreeSaysWhatIsOwedOfARentHeldWithoutRoom() {
         holdTwoYearsWithoutRoom();
+        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
+                .isEqualTo(Map.of(ClaimKey.of(TENANT, "Rent", 0), 23L));
 
-        assertThat(leftToLandlord()).isEqualTo(24 * 200);
+        withFreshKey(new Motion.Cancel("Rent"));
+        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
+                .isEmpty();
     }
 
     private void becomeTreasury() {

@@ -48,8 +48,8 @@ class RandomSpacesTest {
             var random = new Random(seed);
             var town = new Town();
             var state = new NaiveState(town.open());
-            var rules =
-                    new LedgerRules(state, town.genesis.discipline(), Committee.of(town.genesis), 1, town.nowMillis());
+            var rules = new LedgerRules(
+                    state, town.genesis.discipline(), Committee.of(town.genesis), 1, town.nowMillis(), -1);
             long foundedBytes = heldBytes(state);
             rules.apply(town.action(4, new Operation.CreateSpace("board", false)));
             PEOPLE.forEach(person -> model.put(person, person == 4 ? Standing.ADMIN : Standing.OUTSIDE));

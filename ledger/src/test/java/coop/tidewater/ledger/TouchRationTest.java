@@ -132,7 +132,8 @@ class TouchRationTest {
                         3, new Motion.Grant(new Mandate.Monthly(Town.keyOf(3).publicKey(), "Rent", 9, 30, 0))));
         var state = new NaiveState(ledger);
         state.treePages.clear();
-        var rules = new LedgerRules(state, town.genesis.discipline(), Committee.of(town.genesis), 9, town.nowMillis());
+        var rules =
+                new LedgerRules(state, town.genesis.discipline(), Committee.of(town.genesis), 9, town.nowMillis(), -1);
 
         for (Operation ordinary : List.of(
                 new Operation.Transfer(1, 1, "Eggs"),

@@ -52,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -96,8 +97,13 @@ final class Town {
 
     /** One that is founded in that version of the protocol. */
     static Town inVersion(int version) {
-        return new Town(founded ->
-                found(Founding.inStore(founded, FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD, OLD_POSTS, version));
+        return inVersion(version, (_, member) -> member);
+    }
+
+    /** @param past gives each member's record, by its number, what it is founded with */
+    static Town inVersion(int version, BiFunction<Long, Account, Account> past) {
+        return new Town(founded -> found(
+                Founding.inStore(founded, FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD, OLD_POSTS, version, past));
     }
 
     private Town(Function<MemoryStore, Genesis> founder) {
@@ -113,15 +119,21 @@ final class Town {
     }
 
     static Genesis found(Founding founding, int seats, Genesis.Discipline discipline, int oldPosts) {
-        return found(founding, seats, discipline, oldPosts, Version.newest());
+        return found(founding, seats, discipline, oldPosts, Version.newest(), (_, member) -> member);
     }
 
     private static Genesis found(
-            Founding founding, int seats, Genesis.Discipline discipline, int oldPosts, int version) {
+            Founding founding,
+            int seats,
+            Genesis.Discipline discipline,
+            int oldPosts,
+            int version,
+            BiFunction<Long, Account, Account> past) {
         try (founding) {
             founding.addAccount(Account.steward(keyOf(STEWARD).publicKey(), COOP, BALANCE));
             LongStream.range(1, MEMBERS)
-                    .forEach(i -> founding.addAccount(Account.member(keyOf(i).publicKey(), COOP, BALANCE)));
+                    .forEach(i ->
+                            founding.addAccount(past.apply(i, Account.member(keyOf(i).publicKey(), COOP, BALANCE))));
             founding.addSpace("commons", true);
             founding.grant(1, COMMONS, Role.ADMIN);
             founding.grant(2, COMMONS, Role.ADMIN);
@@ -260,6 +272,14 @@ final class Town {
 
     Applied apply(Ledger ledger, List<CheckedEvent> events) {
         BlockHeader last = ledger.applied();
+        if (Version.isRetired(ledger.roster().version())) {
+            // Version 1's rules are in another module. Today's convert its state, and count the vote for the move.
+            return ledger.books()
+                    .chain()
+                    .begin(last.nextEpoch(), last.nextRound(), timeMillis, events)
+                    .orElseThrow()
+                    .finish();
+        }
         return ledger.apply(last.nextEpoch(), last.nextRound(), timeMillis, events)
                 .orElseThrow();
     }

@@ -362,7 +362,7 @@ public final class Outbox {
             } else if (isUnguarded) {
                 paid = paidElsewhereAfter(last.get().receipt(), request, intent.account());
             }
-            operation = isUnguarded ? request.transfer() : request;
+            operation = isUnguarded ? request.transfer() : Version1Forms.searched(request, client.verifier());
         }
         if (paid.isPresent()) {
             if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {

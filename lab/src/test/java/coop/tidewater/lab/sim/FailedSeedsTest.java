@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.sim.RandomPlan.Edition;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.replica.host.Counters.Mark;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Tag;
@@ -44,7 +45,7 @@ class FailedSeedsTest {
                 plan.faultWindows(),
                 plan.watchedNode(),
                 plan.watchedShare(),
-                new Membership(members.founders(), members.discipline(), members.motions()),
+                new Membership(members.founders(), members.discipline(), members.motions(), Version.SECOND),
                 plan.client());
     }
 

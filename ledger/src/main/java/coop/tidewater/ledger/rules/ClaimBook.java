@@ -11,6 +11,7 @@ import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The one place where a claim is written, so that both parties' trees agree with each other and with what is charged. Keys are the creditor's. */
@@ -22,12 +23,13 @@ final class ClaimBook {
     private static final int FEW_CLAIMS = 16;
 
     /** An invoice, a refund and a century of rent. */
-    private static final int MAX_OF_ONE_NAME = 1_202;
+    private static final int MAX_OF_ONE_NAME = 2 + Months.MAX_UNTOUCHED;
 
     private final Records.Array<Account> accounts;
     private final Trees trees;
     private final Meter meter;
     private final long timeMillis;
+    private final int version;
     private final boolean isVersion2;
 
     ClaimBook(Records records, Trees trees, Meter meter, long timeMillis) {
@@ -35,6 +37,7 @@ final class ClaimBook {
         this.trees = trees;
         this.meter = meter;
         this.timeMillis = timeMillis;
+        this.version = records.version();
         this.isVersion2 = !records.isSince(Version.THIRD);
     }
 
@@ -155,8 +158,15 @@ final class ClaimBook {
 
     /** For months whose claims have no room. Their mandate's room covers the note. */
     void noteOwedThrough(long debtor, Mandate.Monthly rent, long month) {
-        trees.of(Sorts.OWED_THROUGH, debtor)
-                .put(keyOfNote(rent), Math.max(month, owedThrough(debtor, rent).orElse(month)));
+        setNote(
+                debtor,
+                rent,
+                Optional.of(Math.max(month, owedThrough(debtor, rent).orElse(month))));
+    }
+
+    private void setNote(long debtor, Mandate.Monthly rent, Optional<Long> month) {
+        trees.of(Sorts.OWED_THROUGH, debtor).set(keyOfNote(rent), month);
+        trees.of(Sorts.CLAIMED_THROUGH, rent.recipient()).set(keyOfNote(rent).withParty(debtor), month);
     }
 
     Optional<Long> owedThrough(long debtor, Mandate.Monthly rent) {
@@ -167,7 +177,7 @@ final class ClaimBook {
 
     void dropOwedThrough(long debtor, Mandate.Monthly rent) {
         if (owedThrough(debtor, rent).isPresent()) {
-            trees.of(Sorts.OWED_THROUGH, debtor).remove(keyOfNote(rent));
+            setNote(debtor, rent, Optional.empty());
         }
     }
 
@@ -219,9 +229,13 @@ final class ClaimBook {
                 || some.stream().anyMatch(claim -> claim.getKey().isOfRent());
     }
 
+    LongStream monthsOwed(Mandate.Monthly rent, long lastMonth) {
+        return Months.owed(rent.nextMonth(), lastMonth, version);
+    }
+
     /** Writes down the months that a rent owes through that one, where they have no claim yet, as far as there is room. */
     void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
-        Months.owed(rent.nextMonth(), lastMonth)
+        monthsOwed(rent, lastMonth)
                 .forEach(month -> keepOwed(
                         rent.recipient(), keyOf(debtor, rent, month), Claim.ofRent(rent.name(), rent.amount(), month)));
     }
@@ -240,7 +254,7 @@ final class ClaimBook {
     }
 
     private long[] unwritten(long debtor, Mandate.Monthly rent, long lastMonth) {
-        return Months.owed(rent.nextMonth(), lastMonth)
+        return monthsOwed(rent, lastMonth)
                 .filter(month -> trees.hasAccount(rent.recipient())
                         && find(rent.recipient(), keyOf(debtor, rent, month)).isEmpty())
                 .toArray();

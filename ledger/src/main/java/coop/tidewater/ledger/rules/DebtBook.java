@@ -112,16 +112,21 @@ final class DebtBook {
             return pay(creditor, row.reference(), row.amount());
         }
         settleWith(creditor);
-        return rentCalled(run, creditor).isPresent() || (!isVersion2 && claims.owesRent(debtor, creditor, run))
+        return rentCalled(run, creditor).isPresent() || (!isVersion2 && hasArrears(creditor, run))
                 ? pay(creditor, run, row.amount())
                 : ofSettledMonths(creditor, run);
     }
 
-    /** Whether the oldest claim that such a payment would go to has not yet had so much, so that no equal payment has gone to it. */
+    /** Of a rent that has ended. An earlier row may have paid the last. */
+    private boolean hasArrears(long creditor, String name) {
+        return claims.owesRent(debtor, creditor, name)
+                && payableUnder(creditor, name).keySet().stream().anyMatch(ClaimKey::isOfRent);
+    }
+
+    /** Whether such a payment would go to anything that is owed. */
     boolean awaits(Operation.Transfer payment) {
-        return payableUnder(payment.recipient(), nameFor(payment.recipient(), payment.reference())).values().stream()
-                .limit(1)
-                .anyMatch(claim -> claim.paid() < payment.amount());
+        return !payableUnder(payment.recipient(), nameFor(payment.recipient(), payment.reference()))
+                .isEmpty();
     }
 
     /** Whether a payment of that much would settle all that it can go to. */
@@ -186,8 +191,10 @@ final class DebtBook {
     boolean mayHaveNameBesides(long creditor, List<Long> marks) {
         return access.monthlies()
                         .anyMatch(rent -> rent.recipient() == creditor && !marks.contains(ClaimKey.markOf(rent.name())))
-                || (!collected.marks().isEmpty()
-                        && Months.openAt(timeMillis).anyMatch(month -> collected.hasBesides(creditor, month, marks)))
+                || (!isVersion2
+                        && !collected.marks().isEmpty()
+                        && Months.openAt(timeMillis)
+                                .anyMatch(month -> collected.explainedBy(access).hasBesides(creditor, month, marks)))
                 || claims.mayHaveBesides(creditor, debtor, marks);
     }
 
@@ -269,7 +276,7 @@ final class DebtBook {
     private SortedMap<ClaimKey, Claim> openUnder(long creditor, ClaimKey named, Optional<Mandate.Monthly> rent) {
         return open.computeIfAbsent(new Place(creditor, named), _ -> {
             var all = new TreeMap<ClaimKey, Claim>();
-            rent.ifPresent(found -> Months.owed(found.nextMonth(), Months.latestAt(timeMillis))
+            rent.ifPresent(found -> claims.monthsOwed(found, Months.latestAt(timeMillis))
                     .forEach(month -> all.put(
                             named.withSlot(ClaimKey.slotOf(month)),
                             Claim.ofRent(found.name(), found.amount(), month))));

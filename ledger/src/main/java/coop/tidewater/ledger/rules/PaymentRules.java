@@ -13,6 +13,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.PaidRequests;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -34,7 +35,17 @@ final class PaymentRules {
     private final long timeMillis;
     private final boolean isVersion2;
 
-    PaymentRules(Records records, RequestBook requests, DebtBook.Opener debts, PayRuns runs, long timeMillis) {
+    /** The latest date of a request that can have been paid under version 1, or -1. */
+    private final long lastSecondOfVersion1;
+
+    PaymentRules(
+            Records records,
+            RequestBook requests,
+            DebtBook.Opener debts,
+            PayRuns runs,
+            long timeMillis,
+            long movedMillis) {
+        this.lastSecondOfVersion1 = movedMillis < 0 ? -1 : movedMillis / 1000 + MAX_POSTDATING_SECONDS;
         this.debts = debts;
         this.runs = runs;
         this.records = records;
@@ -73,7 +84,12 @@ final class PaymentRules {
     Verdict payRequest(ActingAccount payer, Operation.PayRequest request) {
         ClaimCode code = ClaimCode.in(request.madeSecond()).orElse(null);
         if (code == null) {
-            return once(payer.number(), request, () -> transfer(payer, request.transfer()));
+            // Version 1 paid requests by transfers, which left no marks.
+            boolean isInDoubt = !isVersion2 && request.madeSecond() <= lastSecondOfVersion1;
+            return once(
+                    payer.number(),
+                    isVersion2 ? request : request.asAsked(),
+                    () -> isInDoubt ? Verdict.CANNOT_TELL : transfer(payer, request.transfer()));
         }
         if (accessOf(payer.number()).board().areOfficers()) {
             return Verdict.NO_MANDATE;
@@ -103,7 +119,7 @@ final class PaymentRules {
     private Verdict once(long payer, Operation.PayRequest request, Supplier<Verdict> pay) {
         Optional<PaidRequests.Entry> mark = requests.find(payer, request);
         if (mark.isPresent()) {
-            // The mark may be that of an earlier month, or of a forgotten invoice.
+            // The mark may be that of an earlier month or part, or of a forgotten invoice.
             boolean mayBeAnother = request.madeSecond() == 0
                     || request.madeSecond() != mark.get().madeSecond();
             return !isVersion2 && mayBeAnother && debts.of(payer).awaits(request.transfer())
@@ -113,6 +129,9 @@ final class PaymentRules {
         // The rows without a reference bear their run's name, and the ledger does not keep them.
         if (requests.summaryOf(payer).mayHaveForgotten(request) || runs.exists(payer, request.reference())) {
             return Verdict.REQUEST_TOO_OLD;
+        }
+        if (requests.droppedBy(payer).mayHave(request)) {
+            return Verdict.CANNOT_TELL;
         }
         if (request.madeSecond() > timeMillis / 1000 + MAX_POSTDATING_SECONDS) {
             return Verdict.NOT_DUE;
@@ -201,11 +220,12 @@ final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
+        DroppedRequests dropped = requests.droppedBy(payer.number());
         var skipped = new HashMap<Integer, Verdict>();
         var payable = new ArrayList<Operation.Transfer>(batch.payments());
         for (int place = 0; place < batch.payments(); place++) {
             Operation.Transfer row = batch.rows().get(place);
-            Verdict ofRow = payRow(payer.number(), book, row, batch.run().name());
+            Verdict ofRow = payRow(payer.number(), book, row, batch.run().name(), dropped);
             if (ofRow == Verdict.DONE) {
                 payable.add(row);
             } else {
@@ -226,7 +246,7 @@ final class PaymentRules {
     }
 
     /** What is owed comes first: a request's mark does not say which month or part it was for. */
-    private Verdict payRow(long payer, DebtBook book, Operation.Transfer row, String run) {
+    private Verdict payRow(long payer, DebtBook book, Operation.Transfer row, String run, DroppedRequests dropped) {
         boolean isMarked = !row.reference().isEmpty()
                 && requests.find(payer, asRequest(row))
                         .filter(paid -> !paid.byRow())
@@ -235,7 +255,12 @@ final class PaymentRules {
         if (verdict != Verdict.NO_SUCH_CLAIM) {
             return verdict;
         }
-        return isMarked ? Verdict.ALREADY_PAID : Verdict.DONE;
+        if (isMarked) {
+            return Verdict.ALREADY_PAID;
+        }
+        // A row has no date, so it may be any request whose mark is gone.
+        boolean isInDoubt = !row.reference().isEmpty() && (!dropped.isComplete() || dropped.mayHave(asRequest(row)));
+        return isInDoubt ? Verdict.CANNOT_TELL : Verdict.DONE;
     }
 
     private Operation.PayRequest asRequest(Operation.Transfer row) {

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.rules;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.PaidRequests;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sorts;
@@ -18,14 +19,16 @@ final class RequestBook {
     private final Trees trees;
     private final Meter meter;
 
-    /** A row's mark goes first. Forgetting it only refuses old requests, while a row would pay a forgotten request again. */
+    private final boolean keepsRequests;
+
+    /** A row's mark goes first. Forgetting it only refuses old requests, while each forgotten request puts others in doubt. */
     private final Comparator<PaidRequests.Entry> forgetting;
 
     RequestBook(Records records, Trees trees, Meter meter) {
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
-        boolean keepsRequests = records.isSince(Version.THIRD);
+        this.keepsRequests = records.isSince(Version.THIRD);
         this.forgetting = Comparator.<PaidRequests.Entry, Boolean>comparing(entry -> keepsRequests && !entry.byRow())
                 .thenComparingLong(PaidRequests.Entry::madeSecond);
     }
@@ -36,6 +39,13 @@ final class RequestBook {
 
     PaidRequests summaryOf(long payer) {
         return trees.of(Sorts.REQUESTS_SUMMARY, payer).get(true).orElse(PaidRequests.NONE);
+    }
+
+    /** Version 2's rules know of none. */
+    DroppedRequests droppedBy(long payer) {
+        return keepsRequests && summaryOf(payer).completeFromSecond() > 0
+                ? trees.of(Sorts.DROPPED_REQUESTS, payer).get(true).orElse(DroppedRequests.UNKNOWN)
+                : DroppedRequests.NONE;
     }
 
     /** It never fails for room. The co-op alone answers for these entries, so that they cost no member a rent. */
@@ -50,15 +60,29 @@ final class RequestBook {
         PaidRequests before = summaryOf(payer);
         var after = new PaidRequests(before.completeFromSecond(), before.count() + 1);
         if (Prices.of(after) > 0 && !meter.limitsOf(account).canSpare(Prices.of(after))) {
+            Map.Entry<Long, PaidRequests.Entry> forgotten = forgetOneNear(mark, paid);
             after = new PaidRequests(
-                    Math.max(before.completeFromSecond(), forgetOneNear(mark, paid) + 1), before.count());
+                    Math.max(before.completeFromSecond(), forgotten.getValue().madeSecond() + 1), before.count());
+            if (keepsRequests) {
+                noteDropped(payer, forgotten, before.completeFromSecond() == 0);
+            }
         }
         trees.of(Sorts.REQUESTS_SUMMARY, payer).put(true, after);
         meter.holdForCoop(account.coop(), Prices.of(after) - Prices.of(before));
     }
 
-    /** Marks are hashes, so those that follow one are a fair sample, on pages that are at hand. Gives when the forgotten one was made. */
-    private long forgetOneNear(long mark, Entries<Long, PaidRequests.Entry> paid) {
+    private void noteDropped(long payer, Map.Entry<Long, PaidRequests.Entry> mark, boolean isTheFirst) {
+        Entries<Boolean, DroppedRequests> dropped = trees.of(Sorts.DROPPED_REQUESTS, payer);
+        if (isTheFirst) {
+            dropped.put(true, DroppedRequests.NONE);
+        }
+        if (!mark.getValue().byRow()) {
+            dropped.put(true, dropped.get(true).orElse(DroppedRequests.UNKNOWN).with(mark.getKey()));
+        }
+    }
+
+    /** Marks are hashes, so those that follow one are a fair sample, on pages that are at hand. */
+    private Map.Entry<Long, PaidRequests.Entry> forgetOneNear(long mark, Entries<Long, PaidRequests.Entry> paid) {
         var sample =
                 new ArrayList<>(paid.from(mark, PaidRequests.MIN_ENTRIES + 1).entries());
         if (sample.size() <= PaidRequests.MIN_ENTRIES) {
@@ -67,6 +91,6 @@ final class RequestBook {
         }
         Map.Entry<Long, PaidRequests.Entry> oldest = Collections.min(sample, Map.Entry.comparingByValue(forgetting));
         paid.remove(oldest.getKey());
-        return oldest.getValue().madeSecond();
+        return oldest;
     }
 }

@@ -31,6 +31,9 @@ public record Collected(long month, List<Long> marks) {
     /** Above it stands the recipient plus 1, so that a name can be mistaken only for another between the same two. */
     private static final int RECIPIENT_SHIFT = HASH_BITS + 2;
 
+    /** A sealed transfer lists this for all the marks of earlier versions. They may be of rents to others, which its payee must not learn. */
+    private static final long OLDER_NAMES = 0;
+
     public enum Known {
         SETTLED,
         UNSETTLED,
@@ -54,22 +57,30 @@ public record Collected(long month, List<Long> marks) {
                 && marks.stream().map(Collected::recipientOf).anyMatch(named -> named < 0 || named == recipient);
     }
 
-    /** Whether it has settled a rent to that recipient whose name has none of those {@linkplain ClaimKey#markOf marks}. */
+    /** Whether it may have settled a rent to that recipient whose name has none of those {@linkplain ClaimKey#markOf marks}. */
     public boolean hasBesides(long recipient, long asked, List<Long> names) {
-        return marksOf(asked).stream()
-                .anyMatch(mark -> recipientOf(mark) == recipient
-                        && names.stream().noneMatch(name -> mark == markOf(name, recipient)));
+        return unlisted(marksOf(asked).stream(), recipient, names).findAny().isPresent();
     }
 
-    /** What {@link #hasBesides} still lacks beside those names' marks: the beginning of each other one, filled up with zeros. */
+    /** What {@link #hasBesides} still lacks beside those names' marks. List them only for a name that it {@linkplain #hasName has} not. */
     public List<Long> namesBesides(long recipient, List<Long> names) {
-        return marks.stream()
-                .map(mark -> mark & ~EARLIER)
-                .filter(mark -> recipientOf(mark) == recipient
-                        && names.stream().noneMatch(name -> mark == markOf(name, recipient)))
-                .map(mark -> mark << (Long.SIZE - HASH_BITS))
+        return unlisted(marks.stream().map(mark -> mark & ~EARLIER), recipient, names)
                 .distinct()
                 .toList();
+    }
+
+    /** The beginning of each name's mark, filled up with zeros. */
+    private static Stream<Long> unlisted(Stream<Long> marks, long recipient, List<Long> names) {
+        return marks.filter(mark -> recipientOf(mark) < 0
+                        ? !names.contains(OLDER_NAMES)
+                        : recipientOf(mark) == recipient
+                                && names.stream().noneMatch(name -> mark == markOf(name, recipient)))
+                .map(mark -> recipientOf(mark) < 0 ? OLDER_NAMES : mark << (Long.SIZE - HASH_BITS));
+    }
+
+    /** In either month. */
+    public boolean hasName(String name, long recipient) {
+        return marks.stream().anyMatch(mark -> isOf(mark & ~EARLIER, name, recipient));
     }
 
     public boolean hasRoomIn(long settled) {

@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.Version;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.time.ZoneId;
@@ -17,7 +18,10 @@ public final class Months {
     private static final ZoneOffset FURTHEST_WEST = ZoneOffset.ofHours(-12);
     private static final ZoneOffset FURTHEST_EAST = ZoneOffset.ofHours(14);
 
-    private static final int MAX_UNTOUCHED = 120;
+    /** A century. No rent owes a month from before it was granted, so this only bounds the work of an action under an absurd clock. */
+    public static final int MAX_UNTOUCHED = 1_200;
+
+    private static final int MAX_UNTOUCHED_IN_VERSION_2 = 120;
 
     private Months() {}
 
@@ -38,9 +42,10 @@ public final class Months {
         return at(timeMillis, FURTHEST_EAST);
     }
 
-    /** Those that a rent owes from its next month through that one. A month that nobody has touched in ten years lapses, which bounds the work. */
-    public static LongStream owed(long nextMonth, long lastMonth) {
-        return LongStream.rangeClosed(Math.max(nextMonth, lastMonth + 1 - MAX_UNTOUCHED), lastMonth);
+    /** Those that a rent owes from its next month through that one, under that version of the protocol. */
+    public static LongStream owed(long nextMonth, long lastMonth, int version) {
+        int most = version < Version.THIRD ? MAX_UNTOUCHED_IN_VERSION_2 : MAX_UNTOUCHED;
+        return LongStream.rangeClosed(Math.max(nextMonth, lastMonth + 1 - most), lastMonth);
     }
 
     public static boolean isOpen(long month, long timeMillis) {

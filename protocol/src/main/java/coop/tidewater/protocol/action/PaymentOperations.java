@@ -30,12 +30,29 @@ public sealed interface PaymentOperations permits Operation {
     record PayRequest(long recipient, long amount, String reference, long madeSecond) implements Operation {
         static final Kind KIND = new Kind(35, PayRequest::decode, Funding.PAYMENT, Retry.LASTS, Creates.NOTHING);
 
+        /** Far above any time, and below a claim's code. */
+        private static final long SEARCHED = 1L << 51;
+
         public PayRequest {
             Transfer.requireTerms(amount, reference);
         }
 
         private static PayRequest decode(Decoder in) {
             return new PayRequest(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES), in.varint());
+        }
+
+        /** With its signer's word that the statement shows no payment of it under version 1. Only version 3 takes that. */
+        public PayRequest asSearched() {
+            return new PayRequest(recipient, amount, reference, madeSecond + SEARCHED);
+        }
+
+        /** As it was asked for, without {@linkplain #asSearched that word}. */
+        public PayRequest asAsked() {
+            return isSearched() ? new PayRequest(recipient, amount, reference, madeSecond - SEARCHED) : this;
+        }
+
+        public boolean isSearched() {
+            return madeSecond / SEARCHED == 1;
         }
 
         public Transfer transfer() {

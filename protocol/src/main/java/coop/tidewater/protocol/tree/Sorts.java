@@ -14,6 +14,7 @@ import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.state.CreditLine;
+import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PaidRequests;
@@ -60,6 +61,10 @@ public final class Sorts {
             new Format<>(Decoder::fixed64, (mark, out) -> out.fixed64(mark)),
             new Format<>(PaidRequests.Entry::decode, PaidRequests.Entry::encode));
 
+    /** One entry, once it has had no room for a mark. */
+    public static final Sort<Boolean, DroppedRequests> DROPPED_REQUESTS = new Sort<>(
+            7, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(DroppedRequests::decode, DroppedRequests::encode));
+
     /** The accounts that may read it, each with the key that named it. That ends when the key leaves, since it may have been a thief's. */
     public static final Sort<Long, PublicKey> READERS =
             byNumber(48, Owner.Kind.ACCOUNT, PublicKey::decode, PublicKey::encode);
@@ -85,8 +90,10 @@ public final class Sorts {
     public static final Sort<ClaimKey, Claim> SETTLED = ofClaims(35);
 
     /** By landlord and name, the last month of a rent that has bounced, or was over when it was held, if its claim had no room. */
-    public static final Sort<ClaimKey, Long> OWED_THROUGH =
-            new Sort<>(36, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
+    public static final Sort<ClaimKey, Long> OWED_THROUGH = ofMonths(36);
+
+    /** The same in the landlord's tree, by tenant and name. */
+    public static final Sort<ClaimKey, Long> CLAIMED_THROUGH = ofMonths(37);
 
     /** By account. Moderators and admins are among them. */
     public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
@@ -140,10 +147,12 @@ public final class Sorts {
             OFFERS,
             SETTLED,
             OWED_THROUGH,
+            CLAIMED_THROUGH,
             WARDS,
             RUNS,
             REQUESTS_SUMMARY,
             REQUESTS,
+            DROPPED_REQUESTS,
             READERS,
             SHARED_REFERENCES,
             CREDIT_LINES,
@@ -177,6 +186,10 @@ public final class Sorts {
                 Owner.Kind.ACCOUNT,
                 new Format<>(ClaimKey::decode, ClaimKey::encode),
                 new Format<>(Claim::decode, Claim::encode));
+    }
+
+    private static Sort<ClaimKey, Long> ofMonths(int tag) {
+        return new Sort<>(tag, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
     }
 
     private static <V> Sort<PollKey, V> ofPolls(int tag, Format<V> values) {

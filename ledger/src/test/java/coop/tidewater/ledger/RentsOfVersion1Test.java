@@ -1,0 +1,132 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Collected;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.tree.Sorts;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A tenant's record is as version 1 left it. The network moves in March 1970, and goes on to version 3 at once. */
+class RentsOfVersion1Test {
+    private static final long TENANT = 4;
+    private static final long LANDLORD = 9;
+    private static final long MARCH = 2;
+    private static final PublicKey KEY = Town.keyOf(TENANT).publicKey();
+    private static final Mandate.Monthly RENT = new Mandate.Monthly(KEY, "Rent", LANDLORD, 40, 0);
+    private static final Mandate.Monthly TWIN = new Mandate.Monthly(KEY, "rent", LANDLORD, 10, 0);
+
+    private Town town;
+    private Ledger ledger;
+
+    @Test
+    void aRentThatARecoveryEndedOwesNothing() {
+        PublicKey lost = Town.key("lost").publicKey();
+        Access recovered = Access.of(lost)
+                .withMandate("Rent", Optional.of(RENT.confirmedBy(lost)))
+                .withVotes(List.of(new Access.Vote(0, new Motion.KeepOnly(KEY), Optional.empty())))
+                .withDelay(Optional.of(new Access.Pending(0, Duration.ofDays(40).toMillis())), Optional.empty());
+        move(tenant -> tenant.withAccess(recovered));
+        passDays(62);
+
+        assertThat(collect(RENT)).isEqualTo(Verdict.MANDATE_HELD);
+        assertThat(cancel(RENT)).isEqualTo(Verdict.DONE);
+        assertThat(arrears()).isZero();
+    }
+
+    @Test
+    void twoSpellingsWithDifferentAmountsAreEachCollectedOnce() {
+        moveWithTwins();
+
+        assertThat(List.of(collect(RENT), collect(TWIN), collect(RENT), collect(TWIN)))
+                .containsExactly(Verdict.DONE, Verdict.DONE, Verdict.NOT_DUE, Verdict.NOT_DUE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-rules-leads: two spellings share one claim", withExceptions = AssertionError.class)
+    void andEachLeavesItsArrears() {
+        moveWithTwins();
+        passDays(31);
+        cancel(TWIN);
+        cancel(RENT);
+
+        assertThat(arrears()).isEqualTo(50);
+    }
+
+    @Test
+    void aMonthThatWasCollectedStaysPaidThoughItsRentHasEnded() {
+        moveWithAnEndedRent();
+
+        assertThat(byHand("Rent")).isEqualTo(Verdict.ALREADY_PAID);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-rules-leads: version 1 marked only one spelling",
+            withExceptions = AssertionError.class)
+    void howeverItIsSpelt() {
+        moveWithAnEndedRent();
+
+        assertThat(byHand("rent")).isNotEqualTo(Verdict.DONE);
+    }
+
+    private void moveWithTwins() {
+        move(tenant -> tenant.withAccess(new Access(
+                List.of(KEY), Board.NONE, List.of(), Optional.empty(), Optional.empty(), List.of(RENT, TWIN))));
+    }
+
+    private void moveWithAnEndedRent() {
+        move(tenant -> tenant.withCollected(new Collected(MARCH, List.of(Version1Past.markOf(RENT)))));
+    }
+
+    private void move(UnaryOperator<Account> past) {
+        town = Town.inVersion(Version.FIRST, (number, member) -> number == TENANT ? past.apply(member) : member);
+        ledger = town.open();
+        passDays(70);
+        List.of(Version.SECOND, Version.THIRD).forEach(version -> town.vote(ledger, new Change.Upgrade(version, 0)));
+        passDays(1);
+        perform(LANDLORD, new Operation.Transfer(1, 1));
+    }
+
+    private void passDays(int days) {
+        town.pass(Duration.ofDays(days).toMillis());
+    }
+
+    private long arrears() {
+        return Town.list(ledger, Sorts.CLAIMS, LANDLORD, ClaimKey.firstOf(0)).values().stream()
+                .mapToLong(Claim::left)
+                .sum();
+    }
+
+    private Verdict byHand(String reference) {
+        return perform(TENANT, new Operation.Transfer(LANDLORD, 40, reference));
+    }
+
+    private Verdict collect(Mandate.Monthly rent) {
+        return perform(LANDLORD, new Operation.Collect(TENANT, rent.name(), LANDLORD, rent.amount(), MARCH));
+    }
+
+    private Verdict cancel(Mandate rent) {
+        return perform(TENANT, new Operation.Vote(TENANT, new Motion.Cancel(rent.name())));
+    }
+
+    private Verdict perform(long signer, Operation operation) {
+        return town.perform(ledger, signer, operation).verdict();
+    }
+}

@@ -1,0 +1,66 @@
+/** A rent from January 1970 stopped in March, and it is May. No month has a claim. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type Motion, NO_BOARD } from "../src/access.ts";
+import { markOf } from "../src/claims.ts";
+import { hasSettledName, settledNamesOf } from "../src/collected.ts";
+import { markOf as hashOf } from "../src/crypto.ts";
+import { accessOf, type Client, Dues, type Query, queries, type Reading } from "../src/index.ts";
+import { CLAIMED_THROUGH, OWED_THROUGH, sorts } from "../src/sorts.ts";
+import { text, varint } from "../src/wire.ts";
+
+const [TENANT, LANDLORD] = [4n, 9n];
+const [MARCH, MAY] = [70n * 86_400_000n, 130n * 86_400_000n];
+const key = new Uint8Array(32).fill(1);
+const rent = { kind: "monthly", key, name: "Rent", recipient: LANDLORD, amount: 50n, nextMonth: 0n } as const;
+const plain = { otherKeys: [], board: NO_BOARD, votes: [], mandates: [rent] };
+const client = { verifier: { version: 3n, hadLeftVersion1Before: () => true } } as unknown as Client;
+
+test.mock.method(queries, "entries", (sort: unknown) => ({ sort }));
+
+async function owedMonths(account: bigint, extension: unknown, tree = new Map<unknown, unknown>()) {
+  const read = async <T>(query: Query<T>) => {
+    const value = "sort" in query ? { entries: [tree.get(query.sort) ?? []].flat() } : { key, extension };
+    return { value, time: MAY } as Reading<T>;
+  };
+  const dues = new Dues(client, account, { read, party: TENANT + LANDLORD - account });
+  const all = await (account === TENANT ? dues.owedBy() : dues.owedTo());
+  return all.filter(({ consent }) => consent === "accepted").map(({ month }) => month);
+}
+
+test("both sides list the arrears of a rent that was held without room", async () => {
+  const held = { ...rent, held: true };
+  const noteOn = (party: bigint) => ({ key: { party, mark: markOf("Rent"), slot: 0n }, value: 1n });
+  const ofLandlord = new Map<unknown, unknown>([
+    [sorts.tenants, { key: TENANT, value: [held] }],
+    [CLAIMED_THROUGH, noteOn(TENANT)],
+  ]);
+  assert.deepEqual(
+    await owedMonths(TENANT, { ...plain, mandates: [held] }, new Map([[OWED_THROUGH, noteOn(LANDLORD)]])),
+    [0n, 1n],
+  );
+  assert.deepEqual(await owedMonths(LANDLORD, undefined, ofLandlord), [0n, 1n]);
+});
+
+test("a tenant lists her arrears though the motion that stopped the rent is not written down", async () => {
+  const trustees = [5, 6].map((each) => ({ account: BigInt(each), key: new Uint8Array(32).fill(each) }));
+  const motions: Motion[] = [
+    { kind: "keepOnly", key: new Uint8Array(32).fill(2) },
+    { kind: "appoint", board: { areOfficers: true, quorum: 2n, delaySeconds: 0n, trustees } },
+  ];
+  for (const motion of motions) {
+    const stored = { ...plain, votes: [{ voter: 0n, motion }], pending: { vote: 0n, due: MARCH } };
+    assert.deepEqual(await owedMonths(TENANT, stored), [0n, 1n]);
+  }
+});
+
+test("a rent that version 2 settled is known by its name, and a sealed transfer lists only zeros for it", () => {
+  const payer = {
+    collected: { month: 4n, marks: [(1n << 24n) | hashOf(3, text.encode("rent"), varint.encode(LANDLORD))] },
+  };
+  assert.deepEqual(
+    [rent, { ...rent, name: "Eggs" }].map((named) => hasSettledName(payer, named)),
+    [true, false],
+  );
+  assert.deepEqual(settledNamesOf(payer, accessOf({ key }, MAY), 5n), ["000000"]);
+});
