@@ -233,6 +233,7 @@ public final class Node implements AutoCloseable {
         stopwatch.lap("graph");
         running = new Running(replica, effects, spotChecker);
         history.start(running.replica());
+        loop.visitOften(core -> core.ledgerIsAt(ledger.writeUnderWay()));
         connections.serve();
         stopwatch.report();
     }

@@ -73,7 +73,7 @@ final class ReplicaLoop implements Mesh.Listener {
 
     /** Before the loop begins. It is then called on the loop's thread, many times a second. */
     void visitOften(Consumer<Replica> often) {
-        visitor = often;
+        visitor = visitor.andThen(often);
     }
 
     SeatWatch seats() {

@@ -8,6 +8,7 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.Segment;
@@ -34,6 +35,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
@@ -319,6 +321,30 @@ class RecoveryTest {
 
         hangs.set(false);
         parts.get().post().accept(_ -> parts.get().effects().sync(mark.get()));
+        await(() -> signersSeenBy(0) == 4 && inProcess.status().isBack());
+    }
+
+    @Test
+    @Tag("long")
+    void soDoesOneWhoseLedgerAloneHangs() throws Exception {
+        network.start(0, 1, 3);
+        startInProcess(2, Tap.NONE);
+        await(() -> signersSeenBy(0) == 4 && inProcess.status().isBack());
+
+        // Each sync ends by writing to that file, and opening a pipe waits for its other end.
+        Path mark = network.node(2).data().resolve("ledger/SYNCED");
+        Path pipe = network.node(2).data().resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Files.move(pipe, mark, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            payFor(8 * Cadence.STANDARD.blocksPerSync());
+            await(() -> signersSeenBy(0) == 3 && inProcess.status().reason().contains("its disk"));
+            assertThatThrownBy(() -> network.pageOf(2, "/ready")).hasMessageContaining("503");
+        } finally {
+            Files.move(mark, pipe);
+            assertThat(Files.readAllBytes(pipe)).isNotEmpty();
+        }
         await(() -> signersSeenBy(0) == 4 && inProcess.status().isBack());
     }
 

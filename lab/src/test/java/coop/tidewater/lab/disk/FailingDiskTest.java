@@ -31,6 +31,7 @@ class FailingDiskTest {
     private static final int INPUT_OUTPUT_ERROR = 5;
     private static final int NO_SPACE = 28;
     private static final int WRITES = 1;
+    private static final int READS = 4;
     private static final int ALL_CALLS = 31;
     private static final int ORDERS_BYTES = 60;
 
@@ -83,6 +84,31 @@ class FailingDiskTest {
     @Test
     void afterAFailedWriteRocksDbDoesNotGoOnByItself() throws Exception {
         run(FullOnce.class);
+    }
+
+    static final class BadSector {
+        public static void main(String[] arguments) throws Exception {
+            Path ledger = Path.of(arguments[0]);
+            Orders orders = Orders.ofThisProcess();
+            try (RocksStore store = RocksStore.open(ledger)) {
+                write(store, 1);
+            }
+            try (RocksStore store = RocksStore.open(ledger)) {
+                orders.fail(READS, 0, Integer.MAX_VALUE, INPUT_OUTPUT_ERROR);
+                assertThatThrownBy(() -> store.get(Table.ACCOUNTS, 0)).hasMessageContaining("Input/output error");
+                assertThatThrownBy(() -> write(store, 2))
+                        .hasMessageContaining(".sst")
+                        .isInstanceOfSatisfying(
+                                StoreException.class,
+                                e -> assertThat(e.mayPass()).isTrue());
+            }
+        }
+    }
+
+    /** Only then does the node stop, and look whether that file stays unreadable. */
+    @Test
+    void aReadersErrorReachesTheWriterAndNamesItsFile() throws Exception {
+        run(BadSector.class);
     }
 
     static final class EachCallInTurn {

@@ -131,8 +131,7 @@ class ShardHoldersTest {
         assertThat(peer.ledger.blocks(50, 0)).isNotEmpty();
     }
 
-    @Test
-    void aPartThatCannotBeReadGetsItsOtherShardsBackThoughOneStripeIsLost() {
+    private static ShardedNetwork withAPartOfSeveralStripes() {
         var network = new ShardedNetwork(4, 4);
         for (int block = 0; block < 4; block++) {
             network.order(IntStream.range(0, 64)
@@ -142,14 +141,47 @@ class ShardHoldersTest {
         }
         network.settle();
         network.run(20_000);
-        long period = network.periods().withPage(0).orElseThrow();
-        ShardDisk disk = network.peers.get(0).shards;
-        Section posts = new ShardShelf(disk)
+        return network;
+    }
+
+    private static Section postsIn(ShardDisk disk, long period) {
+        return new ShardShelf(disk)
                 .headsOf(period)
                 .firstEntry()
                 .getValue()
                 .contents()
                 .section(Section.Kind.POSTS);
+    }
+
+    /** Only the two seats that cannot read their part have the first stripe. They get the later ones from the others. */
+    @Test
+    void aRepairThatPartlySucceedsCostsNoShardThatIsReadAgainLater() {
+        ShardedNetwork network = withAPartOfSeveralStripes();
+        long period = network.periods().withPage(0).orElseThrow();
+        String name = postsIn(network.peers.get(0).shards, period).nameOf(0).toString();
+        String part = "0/" + period + "-part-" + name;
+        network.peers.tailMap(2).values().forEach(peer -> {
+            byte[] bytes = peer.shards.get(part).orElseThrow();
+            bytes[0] ^= 1;
+            peer.shards.put(part, bytes);
+        });
+        network.peers.headMap(2).values().forEach(peer -> peer.shards.setUnreadable(part::equals));
+        network.run(120_000);
+        List<String> meanwhile = network.peers.get(0).shards.names();
+
+        network.peers.values().forEach(peer -> peer.shards.setUnreadable(_ -> false));
+        network.run(120_000);
+
+        network.audit(List.of(2, 3)).run();
+        assertThat(meanwhile).as("what the repair had gained").contains("0/" + period + "-spare-" + name);
+    }
+
+    @Test
+    void aPartThatCannotBeReadGetsItsOtherShardsBackThoughOneStripeIsLost() {
+        ShardedNetwork network = withAPartOfSeveralStripes();
+        long period = network.periods().withPage(0).orElseThrow();
+        ShardDisk disk = network.peers.get(0).shards;
+        Section posts = postsIn(disk, period);
         String part = "0/" + period + "-part-" + posts.nameOf(0);
         byte[] before = disk.get(part).orElseThrow();
         network.peers.tailMap(1).values().forEach(peer -> {

@@ -32,6 +32,8 @@ public final class WriteBehind {
     private long gatheredBytes;
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
     private volatile @Nullable Throwable failure;
+    private long steps;
+    private volatile long stepUnderWay;
 
     public WriteBehind(Store store, Executor executor) {
         this.store = store;
@@ -121,11 +123,19 @@ public final class WriteBehind {
         }
     }
 
+    /** Any thread may ask. Each step has a number of its own, and 0 is none. */
+    public long stepUnderWay() {
+        return stepUnderWay;
+    }
+
     private void enqueue(Runnable step) {
         writeGathered();
+        long number = ++steps;
         Runnable unlessFailed = () -> {
             if (failure == null) {
+                stepUnderWay = number;
                 step.run();
+                stepUnderWay = 0;
             }
         };
         lastStep = lastStep.thenRunAsync(unlessFailed, executor).exceptionally(wrapped -> {

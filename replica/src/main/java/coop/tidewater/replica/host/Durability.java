@@ -1,12 +1,13 @@
 package coop.tidewater.replica.host;
 
+import static coop.tidewater.replica.Tuning.LEDGER_WRITE_PATIENCE_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.Effects;
 
-/** Tells whether the event log is on disk up to some earlier moment. */
+/** Tells whether the event log is on disk up to some earlier moment, and whether a disk hangs. */
 public final class Durability {
     private final Effects effects;
     private long requestedMark;
@@ -14,6 +15,9 @@ public final class Durability {
 
     /** Counted by sweeps and not by the clock, since a process that was paused says nothing against its disk. */
     private long waitedMillis;
+
+    private long ledgerWrite;
+    private long ledgerWaitedMillis;
 
     public Durability(Effects effects) {
         this.effects = effects;
@@ -44,13 +48,22 @@ public final class Durability {
         waitedMillis = 0;
     }
 
+    /** @param write the number of the one that is under way, or 0 */
+    public void ledgerIsAt(long write) {
+        if (write != ledgerWrite) {
+            ledgerWrite = write;
+            ledgerWaitedMillis = 0;
+        }
+    }
+
     public void sweep() {
+        ledgerWaitedMillis += ledgerWrite == 0 ? 0 : SWEEP_MILLIS;
         waitedMillis += covers(requestedMark) ? 0 : SWEEP_MILLIS;
     }
 
-    /** Whether the disk has stopped finishing syncs. The node can then sign nothing. */
+    /** Whether a disk hangs. Without its log the node can sign nothing, and without its ledger nothing beyond the epoch's end. */
     public boolean isStuck() {
-        return waitedMillis > STALL_MILLIS;
+        return waitedMillis > STALL_MILLIS || ledgerWaitedMillis > LEDGER_WRITE_PATIENCE_MILLIS;
     }
 
     public long syncedMark() {
