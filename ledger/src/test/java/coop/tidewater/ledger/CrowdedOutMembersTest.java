@@ -11,13 +11,18 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -104,11 +109,53 @@ class CrowdedOutMembersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "load-15: a steward's recruits pass for modest members",
-            withExceptions = AssertionError.class)
     void norCanItsRecruitsSpendTheAllowanceForPosts() {
-        open(Budget.BASE.withAllowances(Budget.BASE.business(), new Limit(1 << 20, 0)));
+        floodWithRecruits(Budget.BASE.withAllowances(Budget.BASE.business(), new Limit(1 << 20, 0)));
+
+        assertServed(POST);
+    }
+
+    @Test
+    void postsFromTheReserveAreFewAndLeaveItsRestForKeys() {
+        floodWithRecruits(Budget.BASE.withAllowances(Budget.BASE.business(), new Limit(1 << 20, 0)));
+        long before = postBytes();
+        assertServed(POST);
+        assertServed(POST);
+
+        assertThat(ledger.overQuota(town.action(MEMBER, POST))).isPresent();
+        assertThat(postBytes() - before).isGreaterThan(2L * Post.MAX_TEXT_BYTES);
+        assertServed(new Operation.RotateKey(NewKey.forRotation(Town.key("next"), MEMBER)));
+    }
+
+    @Test
+    void shortPostsGoOnOnceRecruitsHaveSpentTheRoomOnTheDisks() {
+        floodWithRecruits(
+                Budget.BASE.withDiskBytes(1 << 20, Budget.BASE.history().bytes()));
+
+        assertThat(ledger.overQuota(town.action(MEMBER, POST))).isPresent();
+        assertServed(Operation.Publish.unsalted(COMMONS, new byte[800]));
+    }
+
+    @Test
+    @ExpectedToFail(value = "load-15: a large run needs its co-op's allowance", withExceptions = AssertionError.class)
+    void aFewCannotStopALargePayRun() {
+        open(Budget.BASE.withAllowances(new Limit(8 << 20, 0), Budget.BASE.personal()));
+        town.vote(ledger, new Change.Issue(MEMBER, 5_000));
+        HOSTILE.subList(0, 4).forEach(hostile -> exhaust(hostile, self -> new Operation.Transfer(self, 1)));
+        var wages = new PaymentRun("Wages", Collections.nCopies(5_000, new Operation.Transfer(4, 1)));
+
+        IntStream.range(0, wages.id().batches()).forEach(batch -> assertServed(wages.batch(batch)));
+    }
+
+    private long postBytes() {
+        return Town.read(ledger, new Query.OfCoop(Town.COOP))
+                .orElseThrow()
+                .unarchived()
+                .postBytes();
+    }
+
+    private void floodWithRecruits(Budget budget) {
+        open(budget);
         for (int count = 0; count < 40; count++) {
             long recruit = nextRecruit;
             order(List.of(action(STEWARD, town.nextNumber(STEWARD), enrolment())));
@@ -121,8 +168,6 @@ class CrowdedOutMembersTest {
                             number == 0 ? new Operation.Join(COMMONS) : POST))
                     .toList());
         }
-
-        assertServed(POST);
     }
 
     private void assertAllThatAMemberNeedsIsServed() {

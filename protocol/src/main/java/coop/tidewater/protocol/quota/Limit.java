@@ -32,6 +32,12 @@ public record Limit(long bytes, long refillBytesPerHour) {
         return refillBytesPerHour == 0 ? 0 : Math.ceilDiv(excessBytes * HOUR_SECONDS, refillBytesPerHour);
     }
 
+    /** The same from a known second, when the rounding may save one. */
+    public long secondsToRefill(long excessBytes, long fromSeconds) {
+        long most = secondsToRefill(excessBytes);
+        return most > 0 && refillBetween(fromSeconds, fromSeconds + most - 1) >= excessBytes ? most - 1 : most;
+    }
+
     /** The part of a co-op's limit that only its modest accounts may use. */
     public long keptBytes() {
         return bytes / 8;
