@@ -2,6 +2,7 @@ export {
   type Access,
   accessOf,
   approvalOf,
+  awaitsKey,
   type Board,
   type Bylaws,
   confirmed,

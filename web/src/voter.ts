@@ -1,6 +1,7 @@
 /** Whether the ledger would take a key's vote or change of keys, and with what result (docs/MEMBERS.md). */
 import {
   type Access,
+  awaitsKey,
   Board,
   carrying,
   empowers,
@@ -135,6 +136,7 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
   const { trustees, areOfficers } = access.board;
   switch (motion.kind) {
     case "appoint": {
+      if (awaitsKey(access) && !motion.board.areOfficers) return "unfit change";
       const mayServe = ({ account, key }: Board["trustees"][number]) =>
         account !== ward.number &&
         (trustees.some((seated) => seated.account === account && equal(seated.key, key)) ||

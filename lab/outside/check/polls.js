@@ -7,6 +7,7 @@ export const POLL_VERDICTS = {
 };
 const DAY_MILLIS = 86_400_000;
 const [SEATING_MILLIS, LONGEST_ELECTION_MILLIS, LONGEST_MILLIS, KEPT_MILLIS] = [14, 90, 366, 400].map((days) => days * DAY_MILLIS);
+const VACANT_KEY = '01'.padEnd(64, '0');
 const ELECTION = { text: 'Shall these be the officers?', options: ['For', 'Against'], mostChoices: 1 };
 
 const votesOf = ({ question, ballots }) => question.options.map((_, place) => [...ballots.values()].filter(({ choices }) => choices.includes(place)).length);
@@ -100,9 +101,9 @@ export class Polls {
     return {
       objections: { 'not elected': !isWon || time < poll.closes || time >= poll.closes + SEATING_MILLIS || poll.isVoid },
       effect: () => {
-        const { keys, mandates } = this.#model.accessOf(slate.treasury, time);
+        const { mandates } = this.#model.accessOf(slate.treasury, time);
         const held = mandates.filter(({ kind }) => kind === 'monthly').map((rent) => ({ ...rent, isHeld: true }));
-        this.#model.account(slate.treasury).access = Object.assign(new Access(), { keys, board: slate.board, mandates: held });
+        this.#model.account(slate.treasury).access = Object.assign(new Access(), { keys: [VACANT_KEY], board: slate.board, mandates: held });
         this.#bylaws.set(slate.treasury, { bylaws: poll.bylaws, notBefore: 0 });
         for (const election of this.#elections) election.isVoid ||= election.slate.treasury === slate.treasury;
       },

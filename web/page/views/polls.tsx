@@ -112,19 +112,29 @@ function PollView(shown: Shown) {
   );
 }
 
-/** Seating a board ends the term for which it was elected. */
+/** Seating a board voids the other elections, except later ones under the same bylaws. */
 function Seating({ session, space, number, poll: { election } }: Shown) {
-  const look = async () =>
-    election && session.connection.read(queries.entry(sorts.bylaws, space, election.slate.treasury));
-  const constitution = useWatched(look, [session.receipts]).value;
-  if (!election || !constitution || (constitution.value?.term ?? election.term) !== election.term) return null;
+  const stands = async () => {
+    if (!election) return false;
+    const { connection } = session;
+    const term = (await connection.read(queries.entry(sorts.bylaws, space, election.slate.treasury))).value?.term;
+    if (term === undefined || term === election.term) return true;
+    const seated = term - ((space + 1n) << 32n);
+    if (seated < 0n || seated >= number) return false;
+    const earlier = (await connection.read(queries.entry(sorts.polls, space, seated))).value?.election?.bylaws;
+    return (["roll", "quorum", "seconds"] as const).every((part) => earlier?.[part] === election.bylaws[part]);
+  };
+  if (!useWatched(stands, [session.receipts]).value || !election) return null;
   const { slate } = election;
   return (
     <ConfirmedForm
       button="Seat them"
       review={() => ({
         title: `Seat ${slateWords(slate)}?`,
-        says: ["The old officers' approvals end, and monthly payments wait until the new ones confirm them."],
+        says: [
+          "The old officers' approvals end, and monthly payments wait until the new ones confirm them.",
+          "The treasury's own keys end too, until they give it one.",
+        ],
         button: "Yes, seat them",
         act: () => session.outbox.send({ kind: "seatBoard", space, poll: number, slate }),
       })}

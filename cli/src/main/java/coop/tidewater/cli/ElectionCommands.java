@@ -92,7 +92,8 @@ final class ElectionCommands {
             name = "seat",
             description = {
                 "Put a board that has won in office, within 14 days. Anybody may.",
-                "The old board's votes and approvals end, and monthly payments are held until the new one confirms them."
+                "The old board's votes and approvals end, and monthly payments are held until the new one confirms them.",
+                "The treasury's own keys end too. The new officers give it one with 'commons access recover'."
             })
     void seat(
             @Mixin Acting acting,

@@ -32,6 +32,7 @@ import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.poll.Slate;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
@@ -221,6 +222,7 @@ class MembersVotesTest {
         assertThat(perform(3, new Operation.SeatBoard(SPACE, election, slate(3, 4))))
                 .isEqualTo(NO_SUCH_POLL);
         assertThat(List.of(seat(election), seat(election))).containsExactly(DONE, NOT_ELECTED);
+        giveKeyBack(9, 10);
         var invoice = new Operation.PayFrom(TREASURY, new Operation.PayRequest(1, 5, "No. 1", 0));
         assertThat(List.of(
                         perform(TREASURY, bonus.batch(0)),
@@ -356,19 +358,50 @@ class MembersVotesTest {
     }
 
     @Test
+    void aLosingBoardCannotEscapeByHandingOverToFriends() {
+        long members = won(adoptBylaws(), slate(5, 6));
+        handOver(slate(9, 10));
+        town.pass(HOUR_MILLIS);
+
+        assertThat(seat(members)).isEqualTo(DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-core3-2: a newer roll looks like a clique's", withExceptions = AssertionError.class)
+    void anEarlierVictoryVoidsNoElectionUnderANewerRoll() {
+        long earlier = won(adoptBylaws(), slate(1, 2, 8));
+        town.pass(HOUR_MILLIS);
+        long newer = draw(3, 4, 5, 6, 7, 9);
+        adopt(Optional.of(new Bylaws(SPACE, newer, 3, HOUR_MILLIS / 1000)));
+        long members = won(newer, slate(5, 6));
+        seat(earlier);
+        town.pass(Poll.SEATING.toMillis());
+
+        assertThat(seat(members)).isEqualTo(DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-74: a call needs its caller's memory (k-75)", withExceptions = AssertionError.class)
+    void aStewardCannotUseUpTheMemoryThatACallNeeds() {
+        long roll = adoptBylaws();
+        town.spendShare(ledger, 3);
+        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
+
+        assertThat(perform(3, new Operation.CallElection(SPACE, roll, slate(5, 6))))
+                .isEqualTo(DONE);
+    }
+
+    @Test
     @ExpectedToFail(value = "bug-k-74: a planted election outlives a handover", withExceptions = AssertionError.class)
     void aFormerBoardCannotTakeTheTreasuryBack() {
         long planted = won(adoptBylaws(), slate(1, 2));
-        var handover =
-                new Operation.Vote(TREASURY, new Motion.Appoint(slate(9, 10).board()));
-        List.of(1L, 2L).forEach(officer -> perform(officer, handover));
+        handOver(slate(9, 10));
         town.pass(HOUR_MILLIS);
 
         assertThat(seat(planted)).isEqualTo(NOT_ELECTED);
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-74: a treasury keeps its own key (k-75)", withExceptions = AssertionError.class)
     void theOldBoardsKeyLeavesWithIt() {
         long election = won(adoptBylaws(), slate(5, 6));
         town.pass(HOUR_MILLIS);
@@ -381,9 +414,49 @@ class MembersVotesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-74: an elected board is charged twice (k-101)",
-            withExceptions = AssertionError.class)
+    void onlyTheNewOfficersGiveItAnotherAndTheyCannotResignBefore() {
+        long election = won(adoptBylaws(), slate(5, 6));
+        town.pass(HOUR_MILLIS);
+        seat(election);
+        var resignation = new Operation.Vote(TREASURY, new Motion.Appoint(Board.NONE));
+        var offer = new Operation.OfferAccount(NewKey.forEnrolment(Town.key("ticket")), 60, OptionalLong.of(TREASURY));
+
+        assertThat(town.attempt(ledger, TREASURY, Town.keyOf(TREASURY), new Operation.Join(SPACE)))
+                .isEmpty();
+        assertThat(List.of(perform(Town.STEWARD, offer), perform(5, resignation)))
+                .containsExactly(Verdict.ALREADY_TAKEN, Verdict.UNFIT_CHANGE);
+        giveKeyBack(5, 6);
+        assertThat(List.of(perform(TREASURY, new Operation.Join(SPACE)), perform(5, resignation)))
+                .containsOnly(DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-74: ballots may be private (k-75)", withExceptions = AssertionError.class)
+    void noElectionIsHeldWhereAModeratorCouldHideIt() {
+        makeTreasury();
+        long hidden = create(CHAIR, new Operation.CreateSpace("Back room", false));
+        long roll = create(CHAIR, new Operation.DrawRoll(hidden, OptionalLong.empty(), List.of(3L, 4L, 5L), true));
+
+        assertThat(perform(CHAIR, new Operation.AdoptBylaws(TREASURY, Optional.of(new Bylaws(hidden, roll, 2, 60)))))
+                .isEqualTo(UNFIT_POLL);
+    }
+
+    @Test
+    void theRoomForAnElectedBoardFollowsItsSizeAndComesBackWhole() {
+        long election = won(adoptBylaws(), slate(1, 2, 3, 4, 5));
+        town.pass(HOUR_MILLIS);
+        long before = memoryOf(TREASURY);
+        seat(election);
+        handOver(slate(1, 2, 3));
+        assertThat(memoryOf(TREASURY)).isEqualTo(before);
+
+        town.pass(Poll.SEATING.toMillis());
+        adopt(Optional.empty());
+        assertThat(memoryOf(TREASURY))
+                .isEqualTo(Prices.of(ledger.account(TREASURY).orElseThrow().accessAt(0)));
+    }
+
+    @Test
     void seatingTakesNoMoreMemoryThanTheBylawsHold() {
         long election = won(adoptBylaws(), slate(3, 4, 5, 6, 7));
         town.pass(HOUR_MILLIS);
@@ -407,6 +480,17 @@ class MembersVotesTest {
                         next,
                         new Operation.CastBallot(SPACE, poll, poll(poll).roll(), List.of(1))))
                 .contains(ALREADY_VOTED);
+    }
+
+    private void handOver(Slate successors) {
+        var handover = new Operation.Vote(TREASURY, new Motion.Appoint(successors.board()));
+        List.of(1L, 2L).forEach(officer -> perform(officer, handover));
+    }
+
+    private void giveKeyBack(long... officers) {
+        var recovery = new Operation.Recover(TREASURY, NewKey.forRotation(Town.keyOf(TREASURY), TREASURY));
+        assertThat(LongStream.of(officers).mapToObj(officer -> perform(officer, recovery)))
+                .containsOnly(DONE);
     }
 
     private void makeTreasury() {

@@ -36,7 +36,11 @@ public final class AccessWords {
             return List.of("its invitation has lapsed; a steward makes another with 'commons link invite --account'");
         }
         var lines = new ArrayList<String>();
-        access.keys().forEach(key -> lines.add("key " + key));
+        access.keys()
+                .forEach(key -> lines.add(
+                        access.awaitsKey()
+                                ? "has had no key since its election; its officers give it one with 'commons access recover'"
+                                : "key " + key));
         if (access.keys().size() > 1) {
             lines.add("only its first key" + VOTES_AS_TRUSTEE);
         }

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
@@ -121,16 +122,17 @@ record ElectionRules(
         }
         accessRules.storePrepaid(
                 treasury,
-                electorate.accessOf(treasury).underElected(asked.slate().board()));
-        long term =
-                records.isSince(Version.THIRD) ? firstTermIn(asked.space()) + asked.poll() : constitution.term() + 1;
+                electorate.accessOf(treasury).underElected(asked.slate().board(), records.version()));
+        long term = records.isSince(Version.THIRD)
+                ? Constitution.termOf(asked.space(), asked.poll())
+                : constitution.term() + 1;
         write(treasury, constitution.seatingUnder(contest.bylaws(), term));
         return Verdict.DONE;
     }
 
     /** The same voters' later word stands. Or a board would keep an old victory unseated, to void the election that it is losing. */
     private boolean followsTheSeated(Operation.SeatBoard asked, Poll.Contest contest, long term) {
-        long seated = term - firstTermIn(asked.space());
+        long seated = term - Constitution.termOf(asked.space(), 0);
         return seated >= 0
                 && seated < asked.poll()
                 && trees.of(Sorts.POLLS, asked.space())
@@ -138,10 +140,6 @@ record ElectionRules(
                         .flatMap(Poll::election)
                         .filter(earlier -> earlier.bylaws().equals(contest.bylaws()))
                         .isPresent();
-    }
-
-    private static long firstTermIn(long space) {
-        return (space + 1) << Integer.SIZE;
     }
 
     /** In the treasury's tree, and in that of the space for the voters. Without bylaws it is kept only while an election needs its term. */
@@ -158,9 +156,8 @@ record ElectionRules(
             rolls.addUses(next.space(), next.roll(), 1);
         });
         trees.of(Sorts.CONSTITUTION, treasury).set(true, after);
-        meter.hold(
-                treasury,
-                Prices.BYLAWS_BYTES * (after.stream().count() - before.stream().count()));
+        Board board = electorate.accessOf(treasury).board();
+        meter.hold(treasury, Prices.of(after, board) - Prices.of(before, board));
     }
 
     private Optional<Constitution> constitutionOf(long treasury) {

@@ -107,6 +107,8 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
 
     private Verdict check(long ward, Access access, Motion motion) {
         return switch (motion) {
+            // Or nobody could ever act for it again.
+            case Motion.Appoint(Board board) when access.awaitsKey() && !board.areOfficers() -> Verdict.UNFIT_CHANGE;
             case Motion.Appoint(Board board) -> fitIf(access.hasVoteFor(motion) || mayServe(board, ward, access));
             case Motion.Grant(Mandate mandate) -> checkGrant(ward, access, mandate);
             case Motion.Cancel(String name) -> access.mandate(name).isPresent() ? Verdict.DONE : Verdict.NO_MANDATE;

@@ -14,6 +14,15 @@ import java.util.Optional;
 public record Constitution(Optional<Bylaws> bylaws, long term, long busyUntilMillis, long notBeforeMillis) {
     public static final Constitution NONE = new Constitution(Optional.empty(), 0, 0, 0);
 
+    /** The term of the board that this election seats, since version 3. */
+    public static long termOf(long space, long poll) {
+        return ((space + 1) << Integer.SIZE) + poll;
+    }
+
+    public boolean namesAnElection() {
+        return term >= termOf(0, 0);
+    }
+
     public Constitution amended(Optional<Bylaws> next) {
         return next.equals(bylaws) ? this : new Constitution(next, term, busyUntilMillis, busyUntilMillis);
     }
