@@ -1,9 +1,26 @@
-# k-73 and k-76: What a steward or a thief can still take
+# k-73 and k-76: What a steward or a thief can take
 
-**Found by** reading. Open. The options were reasoned, and none was built.
+**Found by** reading.
 
-**A steward can take an unused invitation's account.** Until its member comes, the ledger knows her only by a steward's word. Letting only its maker offer it again would leave the maker, who has the link anyway, and strand the credits when that steward goes. A second steward's consent, also for credit limits, would be a new feature, and many co-ops have one steward. `InvitationsTest.noStewardCanTakeItsCredits` is expected to fail.
+## Mended
 
-**A thief with the owner's key and one of two guardians** casts the same votes as an owner whose other guardian is away. A thief with a trustee's first key is that trustee. No rule can tell them apart.
+**Any steward of the co-op could take an unused invitation's account,** by offering it again to a key of their own. From version 3 the lapse notes who made the invitation, and only that steward can renew it, also after it has lapsed. Once the operator dismisses that steward, the others can, so no credits are stranded. The card does not show who it was.
 
-**A delay runs on while the network is stalled.** Holding block time back for the stall would let late ballots and expired actions in. Otherwise every reader of an account, in the ledger and both libraries, would need a proved list of stalls to tell whose it is. `ObjectionsTest.anOwnerCanStillObjectAfterAStallAsLongAsTheDelay` is expected to fail.
+Noting the steward's key needed no new form, but a rotation would have locked everybody out. The cost is a motion of a new kind in records, which no action may carry, and that a colleague can no longer withdraw a stray link. The operator can freeze its account.
+The test is `InvitationsTest.noOtherStewardCanOfferItWhileItsMakerIsInOffice`.
+
+## No fix is possible
+
+Each pair of histories below has the same actions, so no rule can allow one and refuse the other.
+
+| The theft | The honest history |
+|---|---|
+| The steward who made a link opens it. `InvitationsTest.noStewardCanTakeItsCredits` is expected to fail | The member opens it. The ledger knows nothing else of her |
+| An invitation of version 1 is opened years later | A member who was enrolled by code rotates her key. Version 1 wrote the same record for both |
+| A steward lends the whole ceiling to an accomplice | The co-op's only steward lends it to its shop |
+| A thief votes with the owner's key and one of two guardians | The owner votes with one guardian, while a thief has her other key and the second guardian is away |
+| A thief votes with a trustee's first key | That trustee votes |
+
+## Open
+
+**A delay runs on while the network is stalled.** Holding block time back for the stall would let late ballots and expired actions in. `ObjectionsTest.anOwnerCanStillObjectAfterAStallAsLongAsTheDelay` is expected to fail.

@@ -396,12 +396,14 @@ export type Verdict =
   | (typeof FIRST_VERDICTS | typeof CLAIM_VERDICTS | typeof PRIVACY_VERDICTS | typeof MEMBERS_VERDICTS)[number]
   | (typeof POLL_AND_RECORD_VERDICTS)[number]
   | "approved"
+  | "another steward"
   | "over ceiling";
 
 /** Each family of verdicts has a range of codes to itself. */
 export const VERDICTS: Verdict[] = [...FIRST_VERDICTS];
 for (const [index, verdict] of MEMBERS_VERDICTS.entries()) VERDICTS[50 + index] = verdict;
 VERDICTS[70] = "approved";
+VERDICTS[79] = "another steward";
 for (const [index, verdict] of CLAIM_VERDICTS.entries()) VERDICTS[100 + index] = verdict;
 VERDICTS[120] = "over ceiling";
 for (const [index, verdict] of POLL_AND_RECORD_VERDICTS.entries()) VERDICTS[83 + index] = verdict;

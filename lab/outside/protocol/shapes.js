@@ -89,6 +89,7 @@ const motion = (r) =>
     8: () => ({ kind: 'pay', recipient: r.varint(), amount: r.varint(), reference: r.text() }),
     9: () => ({ kind: 'claim', change: claimChange(r) }),
     10: () => ({ kind: 'bylaws', bylaws: r.optional(bylaws) }),
+    11: () => ({ kind: 'lapse', steward: r.varint() }),
   });
 
 const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.hex() });

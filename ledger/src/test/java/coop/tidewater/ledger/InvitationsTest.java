@@ -9,6 +9,7 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.state.Account;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -69,6 +70,28 @@ class InvitationsTest {
     }
 
     @Test
+    void noOtherStewardCanOfferItWhileItsMakerIsInOffice() {
+        long maker = appoint("maker");
+        long other = appoint("other");
+        long waiting = other + 1;
+        var again = offer(SECOND_TICKET, OptionalLong.of(waiting));
+        town.attempt(ledger, maker, Town.key("maker"), offer(TICKET, OptionalLong.empty()));
+
+        assertThat(town.attempt(ledger, other, Town.key("other"), again)).contains(Verdict.ANOTHER_STEWARD);
+        town.pass(1000 * LIFE_SECONDS);
+        assertThat(town.attempt(ledger, other, Town.key("other"), again)).contains(Verdict.ANOTHER_STEWARD);
+        assertThat(ledger.account(waiting)
+                        .flatMap(Account::extended)
+                        .orElseThrow()
+                        .shownToAll()
+                        .offeredBy())
+                .isEmpty();
+
+        town.perform(ledger, Town.operator(0), new Operation.DismissSteward(maker));
+        assertThat(town.attempt(ledger, other, Town.key("other"), again)).contains(Verdict.DONE);
+    }
+
+    @Test
     void aNewOneEndsTheOldAtOnce() {
         assertThat(offerAgain(Town.STEWARD, account)).isEqualTo(Verdict.DONE);
 
@@ -102,6 +125,12 @@ class InvitationsTest {
         assertThat(town.perform(ledger, 1, new Operation.Vote(1, Motion.LAPSE)).verdict())
                 .isEqualTo(Verdict.UNFIT_CHANGE);
         assertThat(offerAgain(Town.STEWARD, 1)).isEqualTo(Verdict.ALREADY_TAKEN);
+    }
+
+    private long appoint(String name) {
+        return town.perform(ledger, Town.operator(0), new Operation.AppointSteward(NewKey.forEnrolment(Town.key(name))))
+                .created()
+                .orElseThrow();
     }
 
     private Optional<Verdict> accept(SigningKey ticket) {

@@ -8,12 +8,13 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What an account's keys and trustees can vote for. */
 public sealed interface Motion {
     Motion WITHDRAW = new Withdraw();
     Motion HALT = new Halt();
-    Motion LAPSE = new Lapse();
+    Motion LAPSE = new Lapse(OptionalLong.empty());
 
     void encode(Encoder out);
 
@@ -59,6 +60,7 @@ public sealed interface Motion {
             case 8 -> new Pay(in.varint(), in.varint(), Mandate.decodeName(in));
             case 9 -> new OfClaim(ClaimChange.decode(in));
             case 10 -> new OfBylaws(Bylaws.decodeIfAny(in));
+            case 11 -> new Lapse(OptionalLong.of(in.varint()));
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
@@ -110,11 +112,15 @@ public sealed interface Motion {
         }
     }
 
-    /** Ends an {@linkplain Access#offered invitation}. Nobody can vote for it. */
-    record Lapse() implements Motion {
+    /**
+     * Ends an {@linkplain Access#offered invitation}. Nobody can vote for it.
+     *
+     * @param steward who made the invitation. It is noted since version 3
+     */
+    record Lapse(OptionalLong steward) implements Motion {
         @Override
         public void encode(Encoder out) {
-            out.octet(7);
+            steward.ifPresentOrElse(account -> out.octet(11).varint(account), () -> out.octet(7));
         }
     }
 

@@ -147,6 +147,9 @@ public sealed interface AccountOperations permits Operation {
 
         public Vote {
             require(!(motion instanceof Motion.KeepOnly), "a vote for a key must prove possession of it");
+            require(
+                    !(motion instanceof Motion.Lapse lapse && lapse.steward().isPresent()),
+                    "only the ledger notes who has made an invitation");
             require(!(motion instanceof Motion.OfBylaws), "bylaws are approved by adopting them");
             require(!(motion instanceof Motion.Pay), "an invoice is approved by paying it from the treasury");
             require(

@@ -75,6 +75,9 @@ public enum Verdict {
     APPROVED(70, "the approval is counted, and it is done once enough officers have approved it"),
     OVER_CEILING(120, "the co-op would back more credit than the ceiling that the federation has voted for it"),
     ALREADY_TAKEN(80, "that account does not wait for its member"),
+    /** Since version 3. */
+    ANOTHER_STEWARD(
+            79, "only the steward who made that invitation can renew it, until the operator dismisses that steward"),
     KEYS_CHANGED(81, "the closed space's members or keys have changed since that was sealed; seal it again"),
     WRONG_SEAL(82, "a closed space takes only what is sealed, and so no poll; no other space takes what is"),
     NO_SUCH_ROLL(83, "there is no such roll that is fixed; or, to add to, none of the signer's that is not"),
