@@ -1,10 +1,15 @@
-# k-28: A removal can lift a ban that has just been made
+# k-28: A removal could lift a ban that had just been made
 
-**Found by** reading. Open. One operation removes a member and lifts a ban. The page looks at the bans just before it signs, but another moderator's can still come first.
+**Found by** reading. One operation removed a member and lifted a ban. The page looked at the bans just before it signed, but another moderator's could still come first. The command did not look at all.
 
-Two fixes were reasoned, and neither was built:
+**Fix,** from version 3. A removal can say that it keeps a ban, and the page and the command send that. `space remove` lifts a ban only with `--lift-ban`. A program's old operation means what it did.
 
-- A new operation. While a network is still in version 2, older nodes would take an event with it for a forgery and newer ones would not, so one liar could split them. Decoding would first have to depend on the version.
-- Only a ban's own moderator lifts it, and another first bans anew. That breaks every program that lifts a colleague's ban.
+| Option | Against it |
+|---|---|
+| A new operation | While a network is in version 2, older nodes would take an event with it for a forgery, so one liar could split them from the newer |
+| Only a ban's own moderator lifts it | It breaks every program that lifts a colleague's ban |
+| **2^40 is added to the member's number** | One of its pages is not fetched ahead, since both versions must count its touches alike |
 
-**Test.** `ObjectionsTest.aRemovalLiftsNoBanThatOvertookIt` is expected to fail.
+Under version 2, old and new nodes both answer that form with *no such account*.
+
+**Test.** `ObjectionsTest.aRemovalLiftsNoBanThatOvertookIt` was an expected failure. It now sends the new form, since the old one is also how a ban is lifted on purpose.

@@ -105,8 +105,12 @@ export class Connection {
 
   /** Whether the network has yet to move. Its nodes then know no named month, no request and no reference in a run's row. */
   get isInVersion1(): boolean {
+    return this.version === 1n;
+  }
+
+  get version(): bigint {
     const { verifier } = this.client;
-    return verifier.roster(verifier.epochId.number).version === 1n;
+    return verifier.roster(verifier.epochId.number).version;
   }
 
   /** The ledger's time, as far as this device can tell it. */

@@ -226,16 +226,25 @@ type WireOperation = Decoded<typeof WireOperation>;
 type Collect = Extract<WireOperation, { kind: "collect" }> & { readonly month?: bigint };
 /** `ClosedSpace.seal` makes one with a `seal`. */
 type Publish = Extract<WireOperation, { kind: "post" }> & { readonly seal?: Seal };
+/** Without `bans` it lifts a ban. With `keepsBan`, which needs version 3, it is refused for somebody who is banned. */
+type Expel = Extract<WireOperation, { kind: "expel" }> & { readonly keepsBan?: boolean };
+const KEEPS_BAN = 1n << 40n;
 export type Operation =
-  Exclude<WireOperation, { kind: "collect" | "collectMonth" | "post" | "sealedPost" }> | Collect | Publish;
+  | Exclude<WireOperation, { kind: "collect" | "collectMonth" | "post" | "sealedPost" | "expel" }>
+  | Collect
+  | Publish
+  | Expel;
 
 const AnyOperation = mapped<WireOperation, Operation>(
   WireOperation,
   (wire) => {
+    if (wire.kind === "expel" && !wire.bans && wire.member >= KEEPS_BAN)
+      return { ...wire, member: wire.member - KEEPS_BAN, keepsBan: true };
     if (wire.kind === "sealedPost") return { ...wire, kind: "post" };
     return wire.kind === "collectMonth" ? { ...wire, kind: "collect" } : wire;
   },
   (value) => {
+    if (value.kind === "expel" && !value.bans && value.keepsBan) return { ...value, member: value.member + KEEPS_BAN };
     if (value.kind === "post" && value.seal) return { ...value, kind: "sealedPost", seal: value.seal };
     return value.kind === "collect" && value.month !== undefined
       ? { ...value, kind: "collectMonth", month: value.month }

@@ -87,8 +87,9 @@ export function Standing({
 
 export function Roles({ session, number: space, isAdmin }: Props & { isAdmin: boolean }) {
   const { outbox } = session;
-  const strike = (member: bigint) => outbox.send({ kind: "expel", space, member, bans: false });
-  // To the ledger, removing somebody and lifting their ban are one operation.
+  const strike = (member: bigint, keepsBan = session.connection.version >= 3n) =>
+    outbox.send({ kind: "expel", space, member, bans: false, keepsBan });
+  // Before version 3, removing somebody and lifting their ban are one operation.
   const requireUnbanned = async (member: bigint) => {
     if ((await listingOf(session, space, member))?.isBan) {
       throw new RangeError(`${accountName(member)} is out already, and stays banned. To let them back, press Lift.`);
@@ -109,7 +110,7 @@ export function Roles({ session, number: space, isAdmin }: Props & { isAdmin: bo
     title: `${isBan ? "Lift the ban" : "Withdraw the invitation"} of ${accountName(member)}?`,
     says: ["It takes effect at once."],
     button: isBan ? "Lift it" : "Withdraw it",
-    act: () => (isBan ? strike(member) : requireUnbanned(member).then(() => strike(member))),
+    act: () => (isBan ? strike(member, false) : requireUnbanned(member).then(() => strike(member))),
   });
   const invite = (field: Fields) => outbox.send({ kind: "invite", space, member: parseAccountName(field("member")) });
   const setRole = (field: Fields) => {

@@ -9,6 +9,7 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.SpaceSearch;
 import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Query;
@@ -88,13 +89,17 @@ final class SpaceCommands {
         acting.perform(new Operation.Invite(space, acting.wallet().account(account)));
     }
 
-    @Command(name = "remove", description = "As a moderator, remove a member, withdraw an invitation, or lift a ban.")
+    @Command(name = "remove", description = "As a moderator, remove a member or withdraw an invitation.")
     void remove(
             @Mixin Acting acting,
             @Parameters(paramLabel = SPACE) long space,
-            @Parameters(paramLabel = "ACCOUNT") String account)
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Option(names = "--lift-ban", description = "Lift their ban too. Before version 3, every removal does.")
+                    boolean liftsBan)
             throws IOException {
-        acting.perform(new Operation.Expel(space, acting.wallet().account(account), false));
+        long member = acting.wallet().account(account);
+        acting.perform(session -> new Operation.Expel(
+                space, member, false, !liftsBan && session.governance().roster().version() >= Version.THIRD));
     }
 
     @Command(name = "ban", description = "As a moderator, remove someone and keep them out.")

@@ -76,6 +76,7 @@ class MembersTest {
         assertThat(network.succeeds("space read 0")).contains(">>1 spam");
         network.succeeds("space erase 2 --as steward");
         network.succeeds("space ban 0 bob --as steward");
+        assertThat(network.fails("space remove 0 bob --as steward")).contains("--lift-ban");
         assertThat(network.fails("space join 0 --as bob")).contains("banned");
         assertThat(network.succeeds("list bans 0")).contains("1-95 is banned");
         assertThat(network.succeeds("list members 0"))
@@ -83,6 +84,8 @@ class MembersTest {
                 .doesNotContain("1-95");
         assertThat(network.succeeds("list accounts 0")).contains("0-98");
         assertThat(network.succeeds("space read 0 --from 1")).contains("hello").doesNotContain("post 2");
+        network.succeeds("space remove 0 bob --lift-ban --as steward");
+        network.succeeds("space join 0 --as bob");
     }
 
     private static void recovers(SmallNetwork network) throws IOException {

@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static coop.tidewater.ledger.AccessTest.trustees;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -75,7 +76,15 @@ class ObjectionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-28: one operation removes, and lifts a ban", withExceptions = AssertionError.class)
+    void underVersion2ARemovalThatKeepsBansNamesNobody() {
+        Town old = Town.inVersion(Version.SECOND);
+
+        assertThat(old.perform(old.open(), 1, new Operation.Expel(Town.COMMONS, 3, false, true))
+                        .verdict())
+                .isEqualTo(Verdict.NO_SUCH_ACCOUNT);
+    }
+
+    @Test
     void aRemovalLiftsNoBanThatOvertookIt() {
         long space = town.perform(ledger, 1, new Operation.CreateSpace("Hall", true))
                 .created()
@@ -83,7 +92,7 @@ class ObjectionsTest {
         town.perform(ledger, 2, new Operation.Join(space));
         town.perform(ledger, 1, new Operation.SetRole(space, 2, Role.MODERATOR));
         attempt(new Operation.Join(space));
-        Action removal = town.action(1, new Operation.Expel(space, OWNER, false));
+        Action removal = town.action(1, new Operation.Expel(space, OWNER, false, true));
         town.perform(ledger, 2, new Operation.Expel(space, OWNER, true));
         town.order(ledger, removal);
 

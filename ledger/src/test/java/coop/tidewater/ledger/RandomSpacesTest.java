@@ -112,7 +112,7 @@ class RandomSpacesTest {
                         && model.get(member).compareTo(Standing.MEMBER) >= 0
                         && !(admins == 1 && member == signer && role != Role.ADMIN)
                         && set(member, Standing.valueOf(role.name()));
-            case Operation.Expel(long _, long member, boolean bans) ->
+            case Operation.Expel(long _, long member, boolean bans, boolean _) ->
                 moderates
                         && model.get(member).compareTo(own) < 0
                         && set(member, bans ? Standing.BANNED : Standing.OUTSIDE);

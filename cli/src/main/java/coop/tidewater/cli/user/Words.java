@@ -173,8 +173,8 @@ public final class Words {
                 "has " + AccountName.of(asked.treasury()) + " " + PollWords.of(asked.bylaws());
             case Operation.Join join -> "joins space " + join.space();
             case Operation.Expel expel ->
-                (expel.bans() ? "bans " : "removes, and lifts any ban of, ") + AccountName.of(expel.member())
-                        + " from space " + expel.space();
+                (expel.bans() ? "bans " : expel.keepsBan() ? "removes " : "removes, and lifts any ban of, ")
+                        + AccountName.of(expel.member()) + " from space " + expel.space();
             case Operation.Leave leave -> "leaves space " + leave.space();
             case Operation.SetRole set ->
                 "makes " + AccountName.of(set.member()) + " " + of(set.role()) + " of space " + set.space();

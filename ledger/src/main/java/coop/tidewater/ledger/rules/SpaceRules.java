@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Account;
@@ -65,7 +66,8 @@ final class SpaceRules {
                 : list(host, space, new Listing(guest, host.number(), false));
     }
 
-    Verdict expel(ActingAccount moderator, long space, long member, boolean bans) {
+    Verdict expel(ActingAccount moderator, long member, Operation.Expel asked) {
+        long space = asked.space();
         Optional<Account> account = accounts.get(member);
         if (spaces.get(space).isEmpty()) {
             return Verdict.NO_SUCH_SPACE;
@@ -82,7 +84,10 @@ final class SpaceRules {
                 .isPresent()) {
             return Verdict.OUTRANKED;
         }
-        return bans
+        if (asked.keepsBan() && isBanned(member, space)) {
+            return Verdict.BANNED;
+        }
+        return asked.bans()
                 ? list(moderator, space, new Listing(member, moderator.number(), true))
                 : changeRole(moderator, member, space, Optional.empty());
     }

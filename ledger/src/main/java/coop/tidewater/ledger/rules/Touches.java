@@ -88,7 +88,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.Invite(long space, long guest) -> ofMember(signer, guest, space, Sorts.LISTINGS);
             case Operation.SetRole set -> ofMember(signer, set.member(), set.space(), Sorts.MODERATORS);
             case Operation.Expel expel ->
-                ofMember(signer, expel.member(), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
+                ofMember(signer, expel.encodedMember(), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
             case Operation.SeatBoard seating ->
                 all(
                         PollTouches.of(signer, seating).stream(),

@@ -74,6 +74,7 @@ final class RandomValues {
             Operation.Publish.class,
             SealedTransfer.class,
             Operation.OfferAccount.class,
+            Operation.Expel.class,
             BlockBody.class,
             BlockBody.Entry.class,
             Event.class,

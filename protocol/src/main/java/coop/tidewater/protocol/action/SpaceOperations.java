@@ -124,14 +124,36 @@ public sealed interface SpaceOperations permits Operation {
         }
     }
 
-    /** A moderator takes away somebody's role or invitation. It sets a ban, or else lifts any. */
-    record Expel(long space, long member, boolean bans) implements InSpace {
-        static final Kind KIND = new Kind(
-                34,
-                in -> new Expel(in.varint(), in.varint(), in.flag()),
-                Funding.PERSONAL,
-                Retry.SETS,
-                Creates.NOTHING);
+    /**
+     * A moderator takes away somebody's role or invitation. It sets a ban, or else lifts any.
+     *
+     * @param keepsBan it only removes, and is refused for somebody who is banned. Before version 3 it is always refused
+     */
+    record Expel(long space, long member, boolean bans, boolean keepsBan) implements InSpace {
+        /** It is added to the member's number, so that nodes of version 2 still decode the action. */
+        private static final long KEEPS_BAN = 1L << 40;
+
+        static final Kind KIND = new Kind(34, Expel::decode, Funding.PERSONAL, Retry.SETS, Creates.NOTHING);
+
+        public Expel {
+            require(!(bans && keepsBan), "an expulsion either bans or only removes");
+        }
+
+        public Expel(long space, long member, boolean bans) {
+            this(space, member, bans, false);
+        }
+
+        private static Expel decode(Decoder in) {
+            var read = new Expel(in.varint(), in.varint(), in.flag());
+            return read.bans || read.member < KEEPS_BAN
+                    ? read
+                    : new Expel(read.space, read.member - KEEPS_BAN, false, true);
+        }
+
+        /** Whom version 2 takes it to name. */
+        public long encodedMember() {
+            return keepsBan ? member + KEEPS_BAN : member;
+        }
 
         @Override
         public Kind kind() {
@@ -140,7 +162,7 @@ public sealed interface SpaceOperations permits Operation {
 
         @Override
         public void encodeFields(Encoder out) {
-            out.varint(space).varint(member).flag(bans);
+            out.varint(space).varint(encodedMember()).flag(bans);
         }
     }
 
