@@ -4,6 +4,6 @@
 
 **A node that takes no actions (mended).** It refuses an open action before it checks the signature. So a forgery with a free number heard *overloaded*, and one with a used number or a spent quota *badly signed*. Now both hear the refusal, and no further signature is checked. `PrivateDoorTest.norDoesANodeThatTakesNoActionsTellAForger` failed before. It was not tried on separate processes, and the two answers still differ in their time.
 
-**A node that has skipped blocks (open).** It says "its number is used, ask another" before it checks the signature. Screening that like the other answers was reasoned, and not built. The node cannot tell a stranger's key from one that has left the account, so it would say *wrong key* of an applied action, such as a rotation that is sent again. It would have to say "ask another" to every unknown key for as long as it lacks receipts. `norDoesOneThatHasSkippedBlocks`, which puts that answer to the screen, is expected to fail.
+**A node that has skipped blocks (mended).** It said "its number is used, ask another" before it checked the signature. That answer is now screened like the others. The node cannot tell a stranger's key from one that has left the account, so while it fills in, it says "ask another" to every unknown key, whatever the number. The cost is that a client with a wrong key hears so only from the next node. `norDoesOneThatHasSkippedBlocks` was an expected failure. It was not tried on separate processes.
 
 **Salts from the move (open).** An account with no line since the move has a salt that a copy of version 1's state gives away. Not tried, and no test shows it.

@@ -309,7 +309,6 @@ class PrivateDoorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-k-93-a-forger-learns-used-numbers.md", withExceptions = AssertionError.class)
     void norDoesOneThatHasSkippedBlocks() {
         Action forged = Action.sign(node.network, ANN, GATEWAY, 0, new Operation.Transfer(EVE, 1));
 
@@ -320,7 +319,22 @@ class PrivateDoorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-k-71-thefts-and-leaks-that-stay.md", withExceptions = AssertionError.class)
+    void aKeyThatIsBeingRemovedStillReadsWhatItNeedsToObject() {
+        done(ANN, new Operation.NameReader(EVE, true));
+        done(ANN, new Operation.AddKey(NewKey.forRotation(SigningKey.generate(), ANN)));
+        done(ANN, new Operation.Recover(ANN, NewKey.forRotation(SigningKey.generate(), ANN)));
+        NodeClient leaving = clientOf(ANN, KEY);
+
+        assertThat(List.<Query<?>>of(new Query.OfAccount(ANN), new Query.OfAccess(ANN), new Query.OfNumber(ANN, 0)))
+                .allMatch(query -> leaving.read(query, 0).join().value().isPresent());
+        assertForbidden(leaving.read(new Query.OfNewestPost(0), 0));
+        assertForbidden(clientOf(EVE, KEY).read(new Query.OfAccount(ANN), 0));
+
+        done(ANN, new Operation.Vote(ANN, Motion.HALT));
+        assertThat(statusOf("accounts/0/statement", Optional.of(passOf(ANN, KEY)))).isEqualTo(200);
+    }
+
+    @Test
     void aKeyThatIsBeingRemovedReadsNoStatement() {
         SigningKey stolen = SigningKey.generate();
         done(ANN, new Operation.AddKey(NewKey.forRotation(stolen, ANN)));

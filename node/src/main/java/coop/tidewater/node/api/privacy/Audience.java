@@ -17,8 +17,11 @@ public sealed interface Audience {
         OPERATORS
     }
 
-    /** The account's keys, its officers, and the readers that it names. */
+    /** The keys that the account keeps, its officers, and the readers that it names. */
     record Readers(long account) implements Audience {}
+
+    /** Those, and a key that the account is about to remove. That may be the owner's, who needs the record to object, and must learn what has used an objection's number. */
+    record Objectors(long account) implements Audience {}
 
     /** Those, its guardians, and a key that one of them has voted to give the account to. */
     record Guardians(long account) implements Audience {}

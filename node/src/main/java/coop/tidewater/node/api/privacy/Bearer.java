@@ -48,7 +48,13 @@ final class Bearer implements Visitor {
         return refusalOfPass()
                 .or(() -> permissions.admit(pass.orElseThrow(), audience)
                         ? Optional.empty()
-                        : Optional.of(new Problem(Code.FORBIDDEN, "it is shown only to " + wordsFor(audience))));
+                        : Optional.of(new Problem(Code.FORBIDDEN, whyNotFor(pass.orElseThrow(), audience))));
+    }
+
+    private String whyNotFor(Pass shown, Audience audience) {
+        return permissions.isLeaving(shown)
+                ? "a vote is about to remove the pass's key, so it reads no statement, no space and no other account"
+                : "it is shown only to " + wordsFor(audience);
     }
 
     private static boolean isPublic(Audience audience) {
@@ -79,6 +85,7 @@ final class Bearer implements Visitor {
                 "members, and the pass's key does not speak for its account";
             case Audience.Readers(long account) ->
                 "the keys of " + AccountName.of(account) + ", its officers and the readers that it names";
+            case Audience.Objectors(long account) -> wordsFor(new Audience.Readers(account));
             case Audience.Guardians(long account) ->
                 "the keys of " + AccountName.of(account) + ", its guardians or officers, and the readers that it names";
             case Audience.InSpace(long space) -> "those who may be in space " + space;
@@ -90,6 +97,7 @@ final class Bearer implements Visitor {
     public Response screen(Audience audience, Response answer) {
         if (audience instanceof Audience.Sender(Item item)) {
             boolean tellsOfAccount = answer instanceof Response.Closed
+                    || SKIPPED.equals(answer)
                     || (answer instanceof Problem problem && OF_THE_ACCOUNT.contains(problem.code()));
             return tellsOfAccount ? screen(Action.of(item.bytes()), answer) : answer;
         }
@@ -109,11 +117,12 @@ final class Bearer implements Visitor {
 
     /** Anyone can make up an action in an account's name, and any node that was sent a real one can send it on. */
     private Response screen(Action action, Response answer) {
-        if (refusal(new Audience.Readers(action.signer())).isEmpty()) {
+        if (refusal(new Audience.Objectors(action.signer())).isEmpty()) {
             return answer;
         }
         if (!permissions.hasKey(action.signer(), action.key())) {
-            return Problem.of(Standing.WRONG_KEY, action);
+            // It may be a rotation that is sent again. Whether its number is used must make no difference.
+            return permissions.ledger.isFillingIn() && permissions.ledger.lacksRecentReceipts() ? SKIPPED : Problem.of(Standing.WRONG_KEY, action);
         }
         if (action.lacksItsBody()) {
             return Problem.WITHOUT_BODY;

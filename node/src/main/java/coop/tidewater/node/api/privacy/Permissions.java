@@ -57,17 +57,32 @@ public final class Permissions {
             case Audience.Everyone.OPERATORS -> false;
             case Audience.Everyone.MEMBERS -> isMember(pass);
             case Audience.ByAnswer _ -> isMember(pass);
-            case Audience.Readers(long account) -> isMember(pass) && reads(pass.account(), account);
+            case Audience.Readers(long account) -> isKept(pass) && reads(pass.account(), account);
+            case Audience.Objectors(long account) ->
+                pass.account() == account ? isMember(pass) : belongs(pass, new Audience.Readers(account));
             case Audience.Guardians(long account) ->
-                (isMember(pass) && (reads(pass.account(), account) || isTrustee(pass.account(), account, _ -> true)))
+                belongs(pass, new Audience.Objectors(account)) || (isKept(pass) && isTrustee(pass.account(), account, _ -> true))
                         || isBeingGiven(account, pass.key());
-            case Audience.InSpace(long space) -> isMember(pass) && sees(pass.account(), space);
+            case Audience.InSpace(long space) -> isKept(pass) && sees(pass.account(), space);
             case Audience.AnyOf(List<Audience> audiences) -> audiences.stream().anyMatch(each -> belongs(pass, each));
         };
     }
 
     private boolean isMember(Pass pass) {
         return hasKey(pass.account(), pass.key());
+    }
+
+    /** A key that is about to be removed may be a thief's, who would use the delay. */
+    private boolean isKept(Pass pass) {
+        return keeps(pass.account(), pass.key());
+    }
+
+    boolean isLeaving(Pass pass) {
+        return isMember(pass) && !isKept(pass);
+    }
+
+    private boolean keeps(long account, PublicKey key) {
+        return accessOf(account).filter(access -> access.keeps(key)).isPresent();
     }
 
     boolean hasKey(long account, PublicKey key) {
@@ -87,7 +102,7 @@ public final class Permissions {
                         .isEmpty()
                 && ledger.read(query)
                         .open(query)
-                        .filter(key -> hasKey(account, key))
+                        .filter(key -> keeps(account, key))
                         .isPresent();
     }
 
@@ -116,7 +131,7 @@ public final class Permissions {
                         .anyMatch(seat -> seat.operatorKey().equals(pass.key())
                                 || seat.nodeKey().equals(pass.key()))
                 || governance.archives().listed().stream()
-                        .anyMatch(archive -> archive.account() == pass.account() && isMember(pass));
+                        .anyMatch(archive -> archive.account() == pass.account() && isKept(pass));
     }
 
     private Optional<Access> accessOf(long account) {

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.read;
 
+import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
@@ -28,9 +29,7 @@ import java.util.function.LongSupplier;
 public final class Reads {
     private static final System.Logger LOG = System.getLogger(Reads.class.getName());
 
-    /** A member who took "already used" for "not applied" would pay twice. */
-    public static final Problem SKIPPED = new Problem(
-            Code.OUTCOME_UNKNOWN, "its number is used, and this node skipped the blocks with the receipt; ask another");
+    public static final Problem SKIPPED = Visitor.SKIPPED;
 
     /** A proof that an action is closed shows the account as it was, like any read. */
     private static final Problem NOT_CURRENT =

@@ -50,7 +50,7 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
                         new Audience.Readers(lines.account()),
                         lines.end().position());
             case Request.AccountSince since -> new Terms(SEARCH, new Audience.Readers(since.account()), 0);
-            case Request.EntryOf entry -> new Terms(SEARCH, new Audience.Readers(entry.signer()), 0);
+            case Request.EntryOf entry -> new Terms(SEARCH, new Audience.Objectors(entry.signer()), 0);
             case Request.EntryAt entry -> new Terms(SEARCH, Concerned.WITH_THE_ENTRY, entry.position());
             case Request.FirstOfEpoch _ -> new Terms(SEARCH, ANYONE, 0);
             case Request.StateHashAt hash -> new Terms(SEARCH, OPERATORS, hash.position());
@@ -67,9 +67,9 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
             case Query.OfCoop _, Query.OfErasures _ -> new Terms(DISK, MEMBERS, at);
             case Query.OfNewestPost newest -> new Terms(DISK, new Audience.InSpace(newest.space()), at);
             case Query.OfPost _, Query.OfPostRecord _ -> new Terms(DISK, Concerned.WITH_THE_POST, at);
-            case Query.OfAccount own -> new Terms(MEMORY, new Audience.Readers(own.account()), at);
-            case Query.OfNumber number -> new Terms(DISK, new Audience.Readers(number.account()), at);
-            case Query.OfRun run -> new Terms(DISK, new Audience.Readers(run.payer()), at);
+            case Query.OfAccount own -> new Terms(MEMORY, new Audience.Objectors(own.account()), at);
+            case Query.OfNumber number -> new Terms(DISK, new Audience.Objectors(number.account()), at);
+            case Query.OfRun run -> new Terms(DISK, new Audience.Objectors(run.payer()), at);
             case Query.OfEntry<?, ?> entry -> new Terms(DISK, ofTree(entry.owner()), at);
             case Query.OfEntries<?, ?> entries -> new Terms(BULK, ofTree(entries.owner()), at);
             case Query.OfPage _ -> new Terms(BULK, OPERATORS, at);
@@ -79,7 +79,7 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
     /** A proof shows the owner's record, and whole pages of its tree. */
     private static Audience ofTree(Owner owner) {
         return switch (owner.kind()) {
-            case ACCOUNT -> new Audience.Readers(owner.number());
+            case ACCOUNT -> new Audience.Objectors(owner.number());
             case SPACE -> new Audience.InSpace(owner.number());
             case COOP -> MEMBERS;
         };

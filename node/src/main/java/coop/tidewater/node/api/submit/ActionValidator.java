@@ -108,7 +108,7 @@ public final class ActionValidator {
     /** A node that takes no actions refuses an open forgery unchecked. Any other must hear the same, or it tells of the account. */
     private void answerUnchecked(Ticket ticket, IncomingAction incoming, Response said) {
         Submission verdict = host.admission().judge(incoming);
-        if (verdict == Submission.TAKEN || Reads.SKIPPED.equals(said)) {
+        if (verdict == Submission.TAKEN || (Reads.SKIPPED.equals(said) && isWellSigned(ticket.request()))) {
             reads.answerOrPassOn(ticket, said);
         } else {
             ticket.answer(said, PendingActions.refusal(verdict));
