@@ -80,7 +80,8 @@ final class ArchiveGuard implements BiPredicate<Optional<Pass>, Entrance> {
             Reading<AccountCard> card = Cards.of(client, archive.account()).join();
             card.value()
                     .map(own -> own.accessAt(card.block().timeMillis()))
-                    .ifPresent(access -> access.keys().stream().filter(access::keeps).forEach(found.archivesKeys::add));
+                    .ifPresent(access ->
+                            access.keys().stream().filter(access::keeps).forEach(found.archivesKeys::add));
         }
         return found;
     }

@@ -43,6 +43,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that shows each thing only to those whose it is. */
 @Timeout(120)
@@ -258,6 +258,18 @@ class PrivateDoorTest {
     }
 
     @Test
+    void andNotForTheReadersOfTheirAuthorsAccount() {
+        done(ANN, new Operation.CreateSpace("board", false));
+        done(ANN, new Operation.NameReader(EVE, true));
+        done(ANN, Operation.Publish.of(1, "We will evict".getBytes(UTF_8)));
+
+        assertForbidden(clientOf(EVE, KEY).read(new Query.OfPost(1), 0));
+        assertThat(send("entries/3", Optional.of(passOf(EVE, KEY))).body())
+                .asString(UTF_8)
+                .doesNotContain("evict", HexFormat.of().formatHex("evict".getBytes(UTF_8)));
+    }
+
+    @Test
     void anActionThatIsSentOnOrMadeUpShowsNothingOfItsAccount() {
         Action paid = done(ANN, new Operation.Transfer(BEN, 1));
         Action rival = Action.sign(node.network, ANN, KEY, paid.number(), new Operation.Transfer(BEN, 2));
@@ -331,7 +343,8 @@ class PrivateDoorTest {
         assertForbidden(clientOf(EVE, KEY).read(new Query.OfAccount(ANN), 0));
 
         done(ANN, new Operation.Vote(ANN, Motion.HALT));
-        assertThat(statusOf("accounts/0/statement", Optional.of(passOf(ANN, KEY)))).isEqualTo(200);
+        assertThat(statusOf("accounts/0/statement", Optional.of(passOf(ANN, KEY))))
+                .isEqualTo(200);
     }
 
     @Test

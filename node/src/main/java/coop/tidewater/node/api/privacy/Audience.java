@@ -26,6 +26,9 @@ public sealed interface Audience {
     /** Those, its guardians, and a key that one of them has voted to give the account to. */
     record Guardians(long account) implements Audience {}
 
+    /** Only the keys that the account keeps, and its officers. */
+    record Owners(long account) implements Audience {}
+
     /** Those who are in a space or invited to it; or every member, if anyone may join it. */
     record InSpace(long space) implements Audience {}
 

@@ -89,7 +89,7 @@ final class Bearer implements Visitor {
             case Audience.Guardians(long account) ->
                 "the keys of " + AccountName.of(account) + ", its guardians or officers, and the readers that it names";
             case Audience.InSpace(long space) -> "those who may be in space " + space;
-            case Audience.AnyOf _ -> "those whom it concerns";
+            case Audience.AnyOf _, Audience.Owners _ -> "those whom it concerns";
         };
     }
 
@@ -122,7 +122,9 @@ final class Bearer implements Visitor {
         }
         if (!permissions.hasKey(action.signer(), action.key())) {
             // It may be a rotation that is sent again. Whether its number is used must make no difference.
-            return permissions.ledger.isFillingIn() && permissions.ledger.lacksRecentReceipts() ? SKIPPED : Problem.of(Standing.WRONG_KEY, action);
+            return permissions.ledger.isFillingIn() && permissions.ledger.lacksRecentReceipts()
+                    ? SKIPPED
+                    : Problem.of(Standing.WRONG_KEY, action);
         }
         if (action.lacksItsBody()) {
             return Problem.WITHOUT_BODY;

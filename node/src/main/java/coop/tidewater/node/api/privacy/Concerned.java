@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 
 /** The audiences of what is asked for by a number that does not say whose it is. */
 public final class Concerned {
-    /** Those who may read its space or mailbox, or its author's account. */
+    /** Its author and those who may read its space; or, for a sealed reference, the readers of either party. */
     public static final Audience WITH_THE_POST = new Audience.ByAnswer(Concerned::withPost);
 
     /** Those who may read a statement that has it, or the space that it changed. */
@@ -36,10 +36,12 @@ public final class Concerned {
             return Audience.Everyone.MEMBERS;
         }
         Post post = Decoder.whole(leaves.getFirst().record(), Post::decode);
-        Audience addressed = post.space() < Post.FIRST_MAILBOX
-                ? new Audience.InSpace(post.space())
-                : new Audience.Readers(post.space() - Post.FIRST_MAILBOX);
-        return new Audience.AnyOf(List.of(addressed, new Audience.Readers(post.author())));
+        return new Audience.AnyOf(
+                post.space() < Post.FIRST_MAILBOX
+                        ? List.of(new Audience.InSpace(post.space()), new Audience.Owners(post.author()))
+                        : List.of(
+                                new Audience.Readers(post.space() - Post.FIRST_MAILBOX),
+                                new Audience.Readers(post.author())));
     }
 
     private static Audience withEntry(Response answer) {

@@ -61,8 +61,10 @@ public final class Permissions {
             case Audience.Objectors(long account) ->
                 pass.account() == account ? isMember(pass) : belongs(pass, new Audience.Readers(account));
             case Audience.Guardians(long account) ->
-                belongs(pass, new Audience.Objectors(account)) || (isKept(pass) && isTrustee(pass.account(), account, _ -> true))
+                belongs(pass, new Audience.Objectors(account))
+                        || (isKept(pass) && isTrustee(pass.account(), account, _ -> true))
                         || isBeingGiven(account, pass.key());
+            case Audience.Owners(long account) -> isKept(pass) && owns(pass.account(), account);
             case Audience.InSpace(long space) -> isKept(pass) && sees(pass.account(), space);
             case Audience.AnyOf(List<Audience> audiences) -> audiences.stream().anyMatch(each -> belongs(pass, each));
         };
@@ -90,7 +92,11 @@ public final class Permissions {
     }
 
     private boolean reads(long reader, long account) {
-        return reader == account || isTrustee(reader, account, Board::areOfficers) || isNamed(reader, account);
+        return owns(reader, account) || isNamed(reader, account);
+    }
+
+    private boolean owns(long reader, long account) {
+        return reader == account || isTrustee(reader, account, Board::areOfficers);
     }
 
     /** Only its officers say who reads a treasury, and they cannot strike off a reader whom its key has named. */

@@ -8,7 +8,8 @@ import java.util.Optional;
 /** Whoever has made a request, as far as that decides what they are shown. Any thread may call it. */
 public interface Visitor {
     /** A member who took "already used" for "not applied" would pay twice. */
-    Problem SKIPPED = new Problem(Problem.Code.OUTCOME_UNKNOWN, "this node skipped the blocks that may have its receipt; ask another");
+    Problem SKIPPED = new Problem(
+            Problem.Code.OUTCOME_UNKNOWN, "this node skipped the blocks that may have its receipt; ask another");
 
     /** A seat, or anybody at a node that is open. */
     Visitor TRUSTED = new Visitor() {

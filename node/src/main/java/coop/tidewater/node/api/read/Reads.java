@@ -1,12 +1,12 @@
 package coop.tidewater.node.api.read;
 
-import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.HistoryCopy;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.node.api.Host;
+import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.request.Limits;
 import coop.tidewater.node.api.request.Terms;
 import coop.tidewater.node.api.request.Ticket;
