@@ -58,7 +58,9 @@ export function vote(electorate: Electorate, signer: Voter, ward: Party, motion:
       : placeAsTrustee(signer, ward.access, motion);
   const maySpend = !signer.account.frozen && empowers(signer.access, signer.key);
   if (place < 0 || isOffered(signer.access) || (isOfMandate(motion) && !maySpend)) return "no vote";
-  const verdict = comesLate(ward.access, motion) ? "unfit change" : check(electorate, signer, ward, motion);
+  const verdict = comesLate(ward.access, motion, electorate.version)
+    ? "unfit change"
+    : check(electorate, signer, ward, motion);
   if (verdict !== "done") return verdict;
   const voter = BigInt(place);
   const named = trusteeOf(ward.access, { voter })?.key;
@@ -121,12 +123,13 @@ function placeAsTrustee({ number, access: own, key }: Voter, ward: Access, motio
   return !isLocked(own) || !areOfficers || removesALocker ? ward.keys.length + trustees.indexOf(named) : -1;
 }
 
-function comesLate(access: Access, motion: Motion): boolean {
+function comesLate(access: Access, motion: Motion, version: bigint): boolean {
   const isOnlyKey = motion.kind === "keepOnly" && access.keys.length === 1 && hasKey(access, motion.key);
-  if (access.board.areOfficers) return isOnlyKey && !isLocked(access);
+  const isSameBoard = motion.kind === "appoint" && equal(Board.encode(motion.board), Board.encode(access.board));
+  if (access.board.areOfficers) return (isOnlyKey || (isSameBoard && version >= 3n)) && !isLocked(access);
   const changesNothing =
     motion.kind === "appoint"
-      ? equal(Board.encode(motion.board), Board.encode(access.board))
+      ? isSameBoard
       : isOnlyKey && carrying(access, motion).mandates.every((each) => access.mandates.includes(each));
   return changesNothing && !isAlone(access) && access.votes.length === 0;
 }

@@ -133,7 +133,10 @@ class FolderAfterARescueTest {
                 .lines()
                 .toList()
                 .getLast();
-        new Terminal(network.folder).succeeds("erin", "link join " + link + " erin --node " + network.config().api());
+        new Terminal(network.folder)
+                .succeeds(
+                        "erin",
+                        "link join " + link + " erin --node " + network.config().api());
     }
 
     /** No action has written the recovery into the account's record yet. */

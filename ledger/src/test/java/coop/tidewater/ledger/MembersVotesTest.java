@@ -347,6 +347,45 @@ class MembersVotesTest {
     }
 
     @Test
+    void endedBylawsGiveTheirMemoryBackOnceTheirElectionIsCleared() {
+        long election = call(adoptBylaws(), slate(5, 6));
+        adopt(Optional.empty());
+        town.pass(HOUR_MILLIS + Poll.SEATING.toMillis());
+        clear(3, election);
+
+        assertThat(memoryOf(TREASURY))
+                .isEqualTo(Prices.of(ledger.account(TREASURY).orElseThrow().accessAt(0)));
+    }
+
+    @Test
+    void noSpareOrOutvotedApprovalLetsOneOfficerChangeTheBylaws() {
+        perform(
+                TREASURY,
+                new Operation.Vote(TREASURY, new Motion.Appoint(slate(1, 2, 3).board())));
+        var old = new Operation.AdoptBylaws(TREASURY, Optional.of(new Bylaws(SPACE, draw(1, 4), 2, 60)));
+        var outvoted = new Operation.AdoptBylaws(TREASURY, Optional.empty());
+        var next = new Operation.AdoptBylaws(TREASURY, Optional.of(new Bylaws(SPACE, draw(1, 2, 3, 4), 3, 60)));
+
+        assertThat(List.of(perform(1, old), perform(2, old), perform(3, old))).containsExactly(APPROVED, DONE, DONE);
+        assertThat(List.of(perform(3, outvoted), perform(3, next), perform(2, next)))
+                .containsExactly(APPROVED, APPROVED, DONE);
+        assertThat(List.of(perform(1, old), perform(1, outvoted))).containsOnly(APPROVED);
+    }
+
+    @Test
+    void noSpareVoteForTheBoardLetsOneOfficerLiftAHalt() {
+        makeTreasury();
+        var larger =
+                new Operation.Vote(TREASURY, new Motion.Appoint(slate(1, 2, 3).board()));
+        List.of(1L, 2L, 3L).forEach(officer -> perform(officer, larger));
+        perform(3, new Operation.Vote(TREASURY, Motion.HALT));
+        perform(1, larger);
+
+        assertThat(ledger.account(TREASURY).orElseThrow().accessAt(0).isLocked())
+                .isTrue();
+    }
+
+    @Test
     void fifteenMayBeOfficersAndSevenGuardians() {
         List<Board.Trustee> sixteen =
                 AccessTest.trustees(LongStream.range(0, 16).toArray());

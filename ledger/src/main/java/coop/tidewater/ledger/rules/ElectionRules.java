@@ -42,11 +42,43 @@ record ElectionRules(
             return Verdict.PAYER_LOCKED;
         }
         Verdict verdict = bylaws.map(given -> check(officer, treasury, given)).orElse(Verdict.DONE);
-        if (verdict == Verdict.DONE) {
-            verdict = accessRules.approve(officer, treasury, new Motion.OfBylaws(bylaws));
+        // A vote for what holds already would stay, and let fewer than a quorum bring that back.
+        boolean holds = records.isSince(Version.THIRD)
+                && constitutionOf(treasury).flatMap(Constitution::bylaws).equals(bylaws);
+        if (verdict == Verdict.DONE && !holds) {
+            verdict = approve(officer, treasury, bylaws);
         }
         if (verdict == Verdict.DONE) {
             write(treasury, constitutionOf(treasury).orElse(Constitution.NONE).amended(bylaws));
+        }
+        return verdict;
+    }
+
+    /** Once bylaws are carried, the votes for any others end. */
+    private Verdict approve(ActingAccount officer, long treasury, Optional<Bylaws> bylaws) {
+        Verdict verdict = accessRules.approve(officer, treasury, new Motion.OfBylaws(bylaws));
+        if (verdict == Verdict.DONE && records.isSince(Version.THIRD)) {
+            Access access = electorate.accessOf(treasury);
+            accessRules.storePrepaid(
+                    treasury,
+                    access.withVotes(access.votes().stream()
+                            .filter(vote -> !(vote.motion() instanceof Motion.OfBylaws))
+                            .toList()));
+        }
+        return verdict;
+    }
+
+    /** Bylaws that have ended may have been kept only for this election. */
+    Verdict clear(long signer, long space, long number) {
+        Optional<Long> treasury = trees.of(Sorts.POLLS, space)
+                .get(number)
+                .flatMap(Poll::election)
+                .map(contest -> contest.slate().treasury());
+        Verdict verdict = polls.clear(signer, space, number);
+        if (verdict == Verdict.DONE && treasury.isPresent() && records.isSince(Version.THIRD)) {
+            constitutionOf(treasury.get())
+                    .filter(kept -> kept.bylaws().isEmpty())
+                    .ifPresent(ended -> write(treasury.get(), ended));
         }
         return verdict;
     }

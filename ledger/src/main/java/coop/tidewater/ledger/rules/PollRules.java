@@ -41,7 +41,7 @@ final class PollRules {
             case Operation.CallElection asked -> elections.call(signer, asked);
             case Operation.SeatBoard asked -> Outcome.of(elections.seat(asked));
             case Operation.ClearPoll(long space, long number) ->
-                Outcome.of(polls.clear(signer.number(), space, number));
+                Outcome.of(elections.clear(signer.number(), space, number));
         };
     }
 

@@ -86,12 +86,13 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
                                 new Motion.Revoke(treasury.trustee(vote.voter()).key())));
     }
 
-    /** A vote that comes after its motion has taken effect would only lock the account, or oppose the next motion. */
-    private static boolean comesLate(Access access, Motion motion) {
+    /** A vote that comes after its motion has taken effect would lock the account, oppose the next motion, or let too few officers lift a later halt. */
+    private boolean comesLate(Access access, Motion motion) {
         if (access.board().areOfficers()) {
-            return motion instanceof Motion.KeepOnly(PublicKey kept)
-                    && access.keys().equals(List.of(kept))
-                    && !access.isLocked();
+            boolean holds = motion instanceof Motion.KeepOnly(PublicKey kept)
+                    ? access.keys().equals(List.of(kept))
+                    : electorate.version() >= Version.THIRD && motion.equals(new Motion.Appoint(access.board()));
+            return holds && !access.isLocked();
         }
         return (motion instanceof Motion.KeepOnly || motion instanceof Motion.Appoint)
                 && !access.isAlone()
