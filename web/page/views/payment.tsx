@@ -18,6 +18,7 @@ import {
   requestStatus,
   spendable,
 } from "../../src/index.ts";
+import { RentWatch } from "../../src/rent-by-hand.ts";
 import { LOCKED } from "../access-words.ts";
 import { type Question, Warning } from "../confirmation.tsx";
 import { collectionOf, type Rent, rentsOf } from "../rents.ts";
@@ -57,9 +58,12 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   const lines = await session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES).catch(() => undefined);
   const rents = rentsOf(own.account, own.record, own.time).filter(({ mandate }) => mandate.recipient === payee.account);
   const isForAnInvoice = claimCodeIn(terms.made) && terms.made !== claimCode(own.account);
+  // Version 1 counted only a collection as a rent.
+  const isRequest = terms.made !== undefined && !claimCodeIn(terms.made) && !session.connection.isInVersion1;
   const rent = rents.find(
-    ({ mandate, isPaid }) =>
+    ({ mandate, isPaid, isDue }) =>
       !isForAnInvoice &&
+      !(isRequest && isDue) &&
       (isPaid || openMonths(own.time).some((month) => mandate.nextMonth <= month)) &&
       mandate.amount === amount &&
       isSameName(mandate.name, reference),
@@ -153,11 +157,15 @@ async function planClaim(
   const note = owed[0]
     ? `This goes to ${claimWords(owed[0])}${owed.length > 1 ? " first" : ""}. Then ${credits(left - amount)} is left to pay.`
     : "This is an invoice that others may pay too. The ledger refuses more than is left of it.";
-  // Only as the request that it is will the ledger pay it once.
-  if (made !== undefined && !code) return { ...(await planTransfer(own, recipient, terms, [], lines)), note };
   const meant = owed.find((due) => due.month === month) ?? owed[0];
+  const byHand = meant && (await paidByHand(session, meant));
+  const wary = (plan: Plan): Plan =>
+    byHand ? { ...plan, warnings: [byHand, ...plan.warnings], isRepeat: true } : plan;
+  // Only as the request that it is will the ledger pay it once.
+  if (made !== undefined && !code) return wary({ ...(await planTransfer(own, recipient, terms, [], lines)), note });
   const collection = meant?.left === amount && !meant.mandate?.held && collectionOfDue(meant);
-  if (collection) return { operation: collection, note: `This pays the rest of ${claimWords(meant)}.`, warnings: [] };
+  if (collection)
+    return wary({ operation: collection, note: `This pays the rest of ${claimWords(meant)}.`, warnings: [] });
   const operation = {
     kind: "payRequest",
     recipient,
@@ -168,7 +176,7 @@ async function planClaim(
   const after = await session.outbox.lastPaid(operation);
   const { same, unread } = await paymentsLike(session, recipient, terms, lines);
   const earlier = same ?? after;
-  return {
+  return wary({
     operation,
     note,
     warnings: [
@@ -176,8 +184,24 @@ async function planClaim(
     ],
     isRepeat: earlier !== undefined,
     after,
-  };
+  });
 }
+
+/** The warning, if a payment under another name may have been that month of rent. */
+async function paidByHand({ member, connection }: Session, due: Due): Promise<string | undefined> {
+  const collection = collectionOfDue(due);
+  if (!collection) return undefined;
+  return new RentWatch(member, connection.once).doubtsOf([collection]).then(
+    (doubts) => {
+      const line = doubts.get(collection)?.line;
+      return line && secondTimeWords(line, claimWords(due));
+    },
+    () => "No node gave your statement, so the page cannot tell whether you have paid this month by hand.",
+  );
+}
+
+const secondTimeWords = ({ amount, time }: Line, what: string) =>
+  `You paid them ${credits(amount)} on ${when(time)}. If that was ${what}, this pays it a second time.`;
 
 /** The newest of the lines that paid the very same, and a warning of one that may have. */
 async function paymentsLike(
@@ -222,10 +246,7 @@ async function planRent(
   return {
     operation: collectionOf(rent, connection),
     note: `This is ${what}, which then cannot be collected as well.`,
-    warnings: [
-      line &&
-        `You paid them ${credits(line.amount)} on ${when(line.time)}. If that was ${what}, this pays it a second time.`,
-    ],
+    warnings: [line && secondTimeWords(line, what)],
     isRepeat: line !== undefined,
   };
 }
