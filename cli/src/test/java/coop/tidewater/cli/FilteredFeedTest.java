@@ -11,16 +11,25 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.LedgerFeed;
 import coop.tidewater.client.Patience;
+import coop.tidewater.protocol.api.Frame;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +62,56 @@ class FilteredFeedTest {
             assertThat(tables.rows("select amount from lines order by position"))
                     .containsExactly("1", "2", "4");
             tables.requireProvedStatements(network);
+        }
+    }
+
+    @Test
+    void aNodeWhoseAnswerIsNoHttpIsPassedOver(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder);
+                var liar = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> answerAll(liar, "HTTP/1.1 200 OK\r\nContent-Length: x\r\n\r\n"));
+            network.succeeds("mirror --account bob --once --to @books.db");
+            network.succeeds("pay bob 1 --as alice");
+            network.succeeds(
+                    "mirror --account bob --once --to @books.db" + network.after("127.0.0.1:" + liar.getLocalPort()));
+            assertThat(new MirroredTables(folder.resolve("books.db").toString()).rows("select amount from lines"))
+                    .containsExactly("1");
+        }
+    }
+
+    private static void answerAll(ServerSocket server, String answer) {
+        while (!server.isClosed()) {
+            try (Socket client = server.accept()) {
+                var _ = client.getInputStream().read(new byte[4096]);
+                client.getOutputStream().write(answer.getBytes(UTF_8));
+            } catch (IOException _) {
+                // The test or the client has hung up.
+            }
+        }
+    }
+
+    @Test
+    void aNodeThatGivesOneBlockAtATimeIsLeft(@TempDir Path folder) throws Exception {
+        var dripped = new AtomicInteger();
+        try (var network = new SmallNetwork(folder);
+                var honest = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD);
+                var liar = new FalseNode(asked -> {
+                    if (!(asked.request() instanceof Request.Blocks(long from))) {
+                        return network.ask(asked);
+                    }
+                    dripped.incrementAndGet();
+                    var reply = new Encoder();
+                    new Frame.Reply(
+                                    asked.tag(),
+                                    new Response.Blocks(
+                                            honest.blocks(from).join().subList(0, 1)))
+                            .encode(reply);
+                    return reply.toBytes();
+                })) {
+            network.succeeds("mirror --coop 0 --once");
+            IntStream.rangeClosed(1, 30).forEach(amount -> network.succeeds("pay bob " + amount + " --as alice"));
+            network.succeeds("mirror --coop 0 --once" + network.after(liar.listen()));
+            assertThat(dripped).hasValueLessThan(10);
         }
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,12 @@ final class FeedConnection implements AutoCloseable {
         } catch (IOException e) {
             throw new LedgerException(
                     Problem.Code.UNREACHABLE, done.isDone() ? "the feed is too slow" : ConnectionFailures.explain(e));
+        } catch (LedgerException | CompletionException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // The JDK's client throws these too, for what a node has sent.
+            throw LedgerException.forged(
+                    "the feed cannot be read: " + e.getClass().getSimpleName());
         } finally {
             done.complete(true);
         }

@@ -11,8 +11,15 @@ import java.util.List;
 final class WholeBlocks implements FeedSource {
     private static final long UNKNOWN = -1;
 
+    /** Half of what a node gives at once. Less is no lie, since it may lag. But it could give a block at a time, so they take turns. */
+    private static final int SHORT_ANSWER_BYTES = 1 << 19;
+
+    private static final int SHORT_ANSWERS_PER_TURN = 3;
+
     private final LedgerClient client;
     private long nextHeight = UNKNOWN;
+    private int shortAnswers;
+    private int turn;
 
     WholeBlocks(LedgerClient client) {
         this.client = client;
@@ -32,7 +39,7 @@ final class WholeBlocks implements FeedSource {
                     .header()
                     .height();
         }
-        List<Block> blocks = client.blocks(nextHeight).join();
+        List<Block> blocks = nextBlocks(newest);
         var entries = new ArrayList<LedgerFeed.Entry>();
         for (Block block : blocks) {
             long next = block.header().firstPosition();
@@ -47,6 +54,16 @@ final class WholeBlocks implements FeedSource {
         client.haveSeen(blocks.getLast().certified());
         nextHeight = last.height() + 1;
         return new FeedSource.Stretch(entries, last.position(), last.timeMillis());
+    }
+
+    private List<Block> nextBlocks(BlockHeader newest) {
+        boolean turns = shortAnswers == SHORT_ANSWERS_PER_TURN;
+        shortAnswers %= SHORT_ANSWERS_PER_TURN;
+        List<Block> blocks = (turns ? client.blocks(nextHeight, ++turn) : client.blocks(nextHeight)).join();
+        boolean isShort = blocks.getLast().header().position() < newest.position()
+                && blocks.stream().mapToLong(block -> block.body().length).sum() < SHORT_ANSWER_BYTES;
+        shortAnswers = isShort ? shortAnswers + 1 : 0;
+        return blocks;
     }
 
     @Override
