@@ -136,7 +136,8 @@ class FolderAfterARescueTest {
         new Terminal(network.folder)
                 .succeeds(
                         "erin",
-                        "link join " + link + " erin --node " + network.config().api());
+                        "link join " + link + " erin"
+                                + network.after(network.config().api().toString()));
     }
 
     /** No action has written the recovery into the account's record yet. */
