@@ -1,20 +1,17 @@
-# k-42: Retries keep starved nodes down long after the load has fallen
+# k-42: Retries kept starved nodes down long after the load had fallen
 
-Open. **Found by** the benchmarks ([842](842-history-rescue-and-sheets-against-their-aims.md), [885](885-four-nodes-beside-older-versions-and-hiero.md)).
+**Found by** the benchmarks ([842](842-history-rescue-and-sheets-against-their-aims.md), [885](885-four-nodes-beside-older-versions-and-hiero.md)).
 
-**Reproduced,** in one run on real processes. Four cold nodes and the runner shared four busy cores, so that each node had 0.7 of one.
-The workload was `overload.json` with 50,000 members, 750 spaces and no old posts: 20 s at 5,000 actions a second, and then 90 s at 500.
+**Causes.** Cold real nodes printed the state of each gateway's connection every 4 s. The replica was not at fault: from the mempool to the answer an action took about a second. Two queues at the door kept themselves up.
 
-| Seconds | Offered | Receipted a second | Median wait |
-|---|---|---|---|
-| 0 to 20 | 5,007 | 1,626 | 25 s |
-| 20 to 50 | 502 | 1,843 | 40 s |
-| 50 to 80 | 500 | 809 | 28 s |
-| 80 to 110 | 502 | 628 | 21 s |
+1. **Unread requests.** A connection is read in order, and the I/O thread makes the proof for each quick read as it comes to it. Once that thread was 2 s behind, every request came four more times every 2 s, and each copy of a read got its proof.
+   4 MB waited in the node and as much in the socket, for 40 s, with the new actions at the back. Reads were meant to give way, but only unsent answers and open reads counted as being behind.
+2. **Unsent answers.** Every copy of an action that had been applied meanwhile got a receipt of its own, though the first was still waiting to be sent. They made 14 MB on one connection, and all its reads were refused for the 30 s that those took.
+   The comment said that repeats give way too. The code refused only reads.
 
-No action was given up, but 71,621 of 149,374 reads were. The fixed client retried 4.4 million times, and the nodes answered `overloaded` 15 million times.
+**Fix** (`Caller`). A gateway's connection is also behind when over a thousand requests in a row, and then half a second more, have waited for nothing but the I/O thread.
+While it is behind in either way, repeats are refused as reads are, and that time does not make a repeat overdue.
 
-**What is known of the cause.** It is not the replica: from the mempool to the answer, an action took under 2 s at the median. The wait was before that, at the door or in the runner, which called itself a bottleneck.
-By reading, a connection that brings actions has its reads refused while 512 KiB are unsent (`Caller`). The refusals are unsent bytes too, and each brings four more copies, so that state may keep itself up. That guess was not tested, and no fix was tried.
+**Tests.** Two cases of `RetryStormTest`, which has the real door in simulated time. Both were seen to fail without the fix.
 
-**Test.** None. It has shown only on starved real processes, where a test would be a timed one.
+**A wrong guess** was that the refusals themselves are the unsent bytes. Each takes about eight.

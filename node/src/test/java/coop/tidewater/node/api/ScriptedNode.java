@@ -18,6 +18,7 @@ import coop.tidewater.ledger.history.SealedHistory;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.node.api.privacy.Privacy;
+import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
@@ -101,6 +102,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     volatile List<Integer> relays = List.of();
     volatile Consumer<byte[]> link = _ -> {};
     volatile Executor signatures;
+    volatile DoorClock clock = Host.super.clock();
     long timeMillis = 1000;
 
     private final int members;
@@ -311,6 +313,11 @@ final class ScriptedNode implements Host, AutoCloseable {
     @Override
     public NodeStatus status() {
         return new NodeStatus(0, phase, "", 3, 4, 0, 0);
+    }
+
+    @Override
+    public DoorClock clock() {
+        return clock;
     }
 
     @Override

@@ -47,6 +47,10 @@ public final class Caller implements Asker {
     private static final int ACTIONS_PER_READ = 8;
 
     private static final int MAX_BYTES_BEFORE_RECEIPTS = 512 << 10;
+
+    /** Well within the time after which clients ask again. */
+    private static final int MAX_MILLIS_BEHIND = 500;
+
     private static final Problem SHED =
             new Problem(Problem.Code.OVERLOADED, "this connection asks for more than it can be sent");
 
@@ -63,12 +67,18 @@ public final class Caller implements Asker {
     private final Lanes lanes;
     private final OpenRequests open = new OpenRequests();
     private final Mailbox mailbox = new Mailbox();
+
+    /** A long line of a hub's requests waits for nothing but the I/O thread. A pause of that thread is not enough. */
+    private final Spell behindInReading = new Spell();
+
+    private final Spell behindInSending = new Spell();
     private volatile Phase phase = Phase.OPEN;
     private volatile @Nullable Conversation conversation;
     private int window = Source.Rank.STRANGER.window;
     private int openJobs;
     private long submittedMillis = Integer.MIN_VALUE;
     private long countedBytes;
+    private long requestsInARow;
     private boolean hasTurn;
     private boolean isWorking;
     private boolean isHeld;
@@ -140,13 +150,16 @@ public final class Caller implements Asker {
     private long takeTurn() {
         isWorking = true;
         window = source.rank().window;
-        long doorMillis = source.home.doorMillis();
+        long nowMillis = door.clock.nowMillis();
+        long doorMillis =
+                source.home.doorMillis() + behindInReading.millis(nowMillis) + behindInSending.millis(nowMillis);
         var quickReads = new ArrayList<Ticket>();
         try {
             // One slice of bytes may hold any number of messages that are no requests.
             boolean hasDecoded = false;
             for (int count = 0; count < REQUESTS_PER_TURN && canProceed(); count++) {
                 if (open.hasNext()) {
+                    requestsInARow++;
                     route(ticketFor(open.next(), doorMillis), quickReads);
                 } else if (hasDecoded) {
                     break;
@@ -174,7 +187,7 @@ public final class Caller implements Asker {
     private void route(Ticket ticket, List<Ticket> quickReads) {
         if (ticket.request() instanceof Request.Submit submit) {
             boolean asRepeat = submit.isRepeat() && !ticket.isOverdue();
-            if (asRepeat && lanes.waitingRepeats() >= Source.Rank.MEMBER.window) {
+            if (asRepeat && (lanes.waitingRepeats() >= Source.Rank.MEMBER.window || isHoldingUpActions())) {
                 ticket.answer(SHED);
             } else {
                 submittedMillis = door.clock.nowMillis();
@@ -192,12 +205,15 @@ public final class Caller implements Asker {
     }
 
     /**
-     * A connection that is not read any more holds up its actions too. Their clients would then repeat themselves, reads and
+     * A connection that is behind, in reading or in sending, holds up its actions too. Their clients would then repeat themselves, reads and
      * all, and it would never catch up. So on a connection that brings actions, reads and repeats give way first.
      */
     private boolean isHoldingUpActions() {
-        return (wire.unsentBytes() > MAX_BYTES_BEFORE_RECEIPTS || open.reads() > Source.Rank.HUB.window / 2)
-                && door.clock.nowMillis() - submittedMillis < Limits.MAX_READ_WAIT.toMillis();
+        long nowMillis = door.clock.nowMillis();
+        return (wire.unsentBytes() > MAX_BYTES_BEFORE_RECEIPTS
+                        || behindInReading.millis(nowMillis) > MAX_MILLIS_BEHIND
+                        || open.reads() > Source.Rank.HUB.window / 2)
+                && nowMillis - submittedMillis < Limits.MAX_READ_WAIT.toMillis();
     }
 
     @Override
@@ -304,6 +320,11 @@ public final class Caller implements Asker {
             hasTurn = true;
             door.ioTurns.schedule(source, this::takeTurn, this::writeAnswers);
         }
+        long nowMillis = door.clock.nowMillis();
+        requestsInARow = hasTurn ? requestsInARow : 0;
+        behindInReading.observe(
+                window == Source.Rank.HUB.window && requestsInARow > Source.Rank.MEMBER.window, nowMillis);
+        behindInSending.observe(wire.unsentBytes() > MAX_BYTES_BEFORE_RECEIPTS, nowMillis);
         wire.setReading(wire.unreadBytes() < (long) window * OpenRequests.REQUEST_BYTES);
         long heldBytes = wire.unreadBytes() + wire.partialBytes() + open.bytes() + unsentBytes();
         long bytes = (heldBytes / CONNECTION_BYTES + 1) * CONNECTION_BYTES;
