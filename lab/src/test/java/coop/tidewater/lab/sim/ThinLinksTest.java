@@ -1,12 +1,20 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.protocol.event.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Flooder;
+import coop.tidewater.lab.liar.Insider;
+import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Every uplink is a tenth of what the nodes were told, and a third of the nodes pull all that they can. */
@@ -26,6 +34,60 @@ class ThinLinksTest {
 
         assertThat(result.violations()).isEmpty();
         assertThat(rounds.subList(SETTLED_SECOND, SECONDS)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @Tag("long")
+    void norIfTheLiarsHaveFastLinksAndFillTheirEvents() {
+        var heights = new ArrayList<Long>();
+        List<Integer> liars = List.of(7, 8, 9);
+
+        Result result = new Script(10)
+                .withStandIns()
+                .during(1, SECONDS, new SimFault.PoorNetwork(Conditions.TARGET.withUplink(20)))
+                .during(2, SECONDS, new SimFault.PoorLink(liars, Conditions.TARGET.withUplink(2_000)))
+                .during(3, SECONDS, new SimFault.Lie(liars, FillsAndPulls::new))
+                .withoutSuspension()
+                .run(SECONDS, second -> heights.add(second.highestHeight()));
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(heights.get(SECONDS - 1) - heights.get(SETTLED_SECOND)).isGreaterThan(SECONDS - SETTLED_SECOND);
+    }
+
+    private record FillsAndPulls(Middleman fills, Middleman pulls) implements Middleman {
+        FillsAndPulls(Insider liar) {
+            this(
+                    new JunkCarrier(
+                            liar,
+                            7,
+                            400_000,
+                            JunkCarrier.paymentsBy(1_000_000, new AtomicLong()::incrementAndGet),
+                            new AtomicReference<>()),
+                    new Flooder(liar, Flooder.Kind.PULLS));
+        }
+
+        @Override
+        public void outgoing(int peer, Message message, Channel links) {
+            if (!(message instanceof CompactEvent)) {
+                links.pass(peer, message);
+            }
+        }
+
+        @Override
+        public void incoming(int peer, Message message, Channel replica) {
+            pulls.incoming(peer, message, replica);
+        }
+
+        @Override
+        public boolean gagsReplica() {
+            return true;
+        }
+
+        @Override
+        public void logged(Event event) {
+            pulls.logged(event);
+            fills.logged(event);
+        }
     }
 
     /** A page is longer than a link's queue, and is sent four times as fast as it leaves. */

@@ -70,7 +70,7 @@ public final class EventServer {
 
     void admitted(Event event) {
         if (event.round() > certifier.certifiedRound() && !tips.isForker(event.creator())) {
-            quota.sawPayload(event.payload().sizeBytes());
+            quota.sawPayload(event.creator(), event.payload().sizeBytes());
             for (int peer : relays.listenersOf(event.creator())) {
                 passOn(peer, event);
             }
