@@ -28,3 +28,5 @@ That case passes again since [721](721-a-release-rate-without-memory.md), though
 **That part is mended** (`Recency`). Reads go by how long ago the network stood where the ledger stands: a node stops answering at 10 s, and begins again at 5. With one limit, a node that hovered about it changed its role each time.
 The 64 blocks still say when a snapshot is sought, and when the graph may go on from the ledger. `andItKeepsAnswering` asks the nodes whether they answer, in the same seconds.
 The returning one does from second 14 to the end, 12 to 73 blocks behind (simulated, one seed, before 721). It still does not come level: that needs blocks that are cheaper to follow than to make.
+
+**The rest is mended** in [k-54](bug-k-54-a-ledger-that-gained-nothing.md).

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node of four is down for five seconds, and its ledger is as quick as the others'. */
 @Tag("long")
@@ -20,9 +19,6 @@ class ReturnIntoAnOverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "load-13: a snapshot leaves it as far behind as it took, until the load falls",
-            withExceptions = AssertionError.class)
     void andIfTheyHaveNone() {
         assertCaughtUp(0.8);
     }
