@@ -213,6 +213,7 @@ public final class Node implements AutoCloseable {
                 ledger.hasState() && !Version.isRetired(roster.version()),
                 recovery.events(),
                 recovery.log().recoveredNotes(),
+                recovery.log().proofs(),
                 recovery.firstRememberedEpoch(),
                 seed);
         announce(genesis, start, keys);

@@ -3,6 +3,7 @@ package coop.tidewater.replica;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.create.DoubleSignGuard;
@@ -29,6 +30,7 @@ final class Epochs {
     private final List<Event> logged;
 
     private final List<Note> notes;
+    private final List<ForkProof> proofs;
     private long firstRememberedEpoch;
 
     /** @param maker makes the epoch of the certifier's roster */
@@ -40,6 +42,7 @@ final class Epochs {
         firstRememberedEpoch = start.firstRememberedEpoch();
         logged = new ArrayList<>(start.logged());
         notes = new ArrayList<>(start.notes());
+        proofs = start.proofs();
     }
 
     Epoch first() {
@@ -96,6 +99,7 @@ final class Epochs {
                 events,
                 notes.stream().filter(note -> note.epoch() == roster.epoch()).toList());
         notes.removeIf(note -> note.epoch() <= roster.epoch());
+        proofs.forEach(begun::recover);
         return begun;
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.store.NodeLog;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.replica.host.Note;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,10 @@ final class LogThread {
 
     void append(Note note) {
         queued.add(new NodeLog.Noted(note));
+    }
+
+    void append(ForkProof proof) {
+        queued.add(new NodeLog.Proved(proof));
     }
 
     void sync(long mark) {

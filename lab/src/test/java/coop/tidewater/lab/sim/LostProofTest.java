@@ -12,7 +12,6 @@ import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes are shown a proof against node 6 while the network is stalled, so that it cannot be ordered yet. */
 class LostProofTest {
@@ -22,7 +21,6 @@ class LostProofTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-96: a proof is kept only in memory", withExceptions = AssertionError.class)
     void evenIfAllWhoHoldTheProofRestart() {
         assertSuspended(forkInAStall().during(6, 7, new SimFault.Crash(List.of(3, 4, 5, 6), false)));
     }

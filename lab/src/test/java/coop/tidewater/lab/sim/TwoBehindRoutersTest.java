@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of four honest nodes, 1 and 2 take no calls. When a third is down, each of them has one link left. */
 class TwoBehindRoutersTest {
@@ -29,14 +28,23 @@ class TwoBehindRoutersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-66: it cannot tell that its ledger is current",
-            withExceptions = AssertionError.class)
     void andThatOneAnswersItsClients() {
         var seconds = new ArrayList<RunRecorder.Second>();
         withOneDown(0).during(5, 6, new SimFault.Crash(List.of(1), false)).run(16, seconds::add);
 
         assertThat(seconds.get(14).answering()).isGreaterThan(1);
+    }
+
+    @Test
+    void bothAnswerUntilTheirLastLinkIsGone() {
+        var seconds = new ArrayList<RunRecorder.Second>();
+        withOneDown(0)
+                .during(5, 6, new SimFault.Crash(List.of(1), false))
+                .during(14.1, 16, new SimFault.Crash(List.of(3), false))
+                .run(16, seconds::add);
+
+        assertThat(seconds.get(13).answering()).isEqualTo(3);
+        assertThat(seconds.get(14).answering()).isZero();
     }
 
     /** Node 3 stands between the two. It asks with another number, as if it had kept an answer from before the start. */

@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.INFO;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -13,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +38,9 @@ public final class EventLog {
         OWN,
         /** Every segment begins with a copy of the node's newest event, so that trimming never takes that away. */
         OWN_COPY,
-        NOTE
+        NOTE,
+        /** Of a fork. These are copied into every segment too, since rounds may pass before one is ordered. */
+        PROOF
     }
 
     private static final class Segment {
@@ -58,6 +63,7 @@ public final class EventLog {
     private final Deque<Segment> segments = new ArrayDeque<>();
     private final Encoder unsynced = new Encoder();
     private final List<Note> recoveredNotes = new ArrayList<>();
+    private final Set<ForkProof> proofs = new LinkedHashSet<>();
     private Dictionary dictionary = new Dictionary();
     private long salt;
     private int syncedBytes;
@@ -95,6 +101,17 @@ public final class EventLog {
         endSegmentIfFull();
     }
 
+    public void append(ForkProof proof) throws IOException {
+        if (proofs.add(proof)) {
+            write(proof);
+            endSegmentIfFull();
+        }
+    }
+
+    public List<ForkProof> proofs() {
+        return List.copyOf(proofs);
+    }
+
     /** The notes that were on the disk when it was opened. */
     public List<Note> recoveredNotes() {
         return List.copyOf(recoveredNotes);
@@ -115,8 +132,9 @@ public final class EventLog {
         }
     }
 
-    /** Allows the events of earlier epochs, and those below this round, to be forgotten. */
+    /** Allows the events of earlier epochs, and those below this round, to be forgotten. Proofs are kept for one epoch more. */
     public void trim(long epoch, long round) throws IOException {
+        proofs.removeIf(proof -> proof.epoch() < epoch - 1);
         while (segments.size() > 1 && segments.getFirst().isBelow(epoch, round)) {
             disk.delete(segments.removeFirst().file);
         }
@@ -135,6 +153,10 @@ public final class EventLog {
     private void write(Event event, Kind kind) {
         dictionary.write(event, unsynced.choice(kind));
         track(event, kind);
+    }
+
+    private void write(ForkProof proof) {
+        proof.encode(unsynced.choice(Kind.PROOF));
     }
 
     private void keepFor(long epoch, long round) {
@@ -165,8 +187,9 @@ public final class EventLog {
         appendDurably(Frames.header(salt));
         if (ownNewest != null) {
             write(ownNewest, Kind.OWN_COPY);
-            sync();
         }
+        proofs.forEach(this::write);
+        sync();
     }
 
     private void appendDurably(byte[] bytes) throws IOException {
@@ -214,6 +237,10 @@ public final class EventLog {
                     Note note = Note.decode(frame);
                     recoveredNotes.add(note);
                     keepFor(note.epoch(), note.event().round());
+                    continue;
+                }
+                if (kind == Kind.PROOF) {
+                    proofs.add(ForkProof.decode(frame));
                     continue;
                 }
                 Event event = dictionary.read(frame, network);

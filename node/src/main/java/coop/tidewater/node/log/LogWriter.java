@@ -2,6 +2,7 @@ package coop.tidewater.node.log;
 
 import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.replica.host.Note;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,6 +74,10 @@ public final class LogWriter {
 
     public void append(Note note) {
         add(new Entry(EVENT_OVERHEAD_BYTES, () -> log.append(note)));
+    }
+
+    public void append(ForkProof proof) {
+        add(new Entry(EVENT_OVERHEAD_BYTES, () -> log.append(proof)));
     }
 
     private void add(Entry entry) {

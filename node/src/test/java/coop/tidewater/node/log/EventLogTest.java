@@ -9,6 +9,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
@@ -133,6 +134,24 @@ class EventLogTest {
         open(disk).trim(0, 80);
 
         assertThat(open(disk).recoveredNotes()).containsExactly(late);
+    }
+
+    @Test
+    void aProofOfAForkIsKeptThroughItsEpochAndTheNext() throws IOException {
+        List<Event> events = graph(4, 100);
+        var proof = new ForkProof(events.get(0).signedHeader(), events.get(1).signedHeader());
+        EventLog log = open(disk);
+        log.append(proof);
+        write(log, events.subList(0, 200));
+        log.trim(1, 0);
+
+        log = open(disk);
+        assertThat(log.proofs()).containsExactly(proof);
+
+        log.trim(2, 0);
+        write(log, events.subList(200, 400));
+        log.trim(2, 0);
+        assertThat(open(disk).proofs()).isEmpty();
     }
 
     @Test

@@ -15,6 +15,8 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Durability;
+import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
@@ -41,6 +43,7 @@ public final class ForkDetector {
     private final Roster roster;
     private final Hashgraph graph;
     private final Tips tips;
+    private final Durability durability;
     private final Peers peers;
     private final Clock clock;
     private final Counters counters;
@@ -55,11 +58,19 @@ public final class ForkDetector {
     private final PriorityQueue<Accusation> accusations =
             new PriorityQueue<>(Comparator.comparingLong(Accusation::dueMillis));
 
-    public ForkDetector(Committee committee, Hashgraph graph, Tips tips, Peers peers, Clock clock, Counters counters) {
+    public ForkDetector(
+            Committee committee,
+            Hashgraph graph,
+            Tips tips,
+            Durability durability,
+            Peers peers,
+            Clock clock,
+            Counters counters) {
         this.committee = committee;
         this.roster = committee.roster();
         this.graph = graph;
         this.tips = tips;
+        this.durability = durability;
         this.peers = peers;
         this.clock = clock;
         this.counters = counters;
@@ -92,9 +103,17 @@ public final class ForkDetector {
                 .forEach(proof -> proof.carriedOver(earlier.roster, committee).ifPresent(this::accuse));
     }
 
+    /** For a proof from the log, made out for that roster. Nobody else may have it, and it may not have been ordered. */
+    public void recover(ForkProof logged, Roster then, SignatureChecks signatures) {
+        logged.carriedOver(then, committee)
+                .filter(proof -> proof.holds(committee, signatures::isSignedBy))
+                .ifPresent(this::accuse);
+    }
+
     /** The finders of a fork take turns, so that the proof is not ordered once for each of them. */
     private void accuse(ForkProof proof) {
         if (proofs.putIfAbsent(proof.creator(), proof) == null) {
+            durability.keep(proof);
             long turn = Math.floorMod(roster.creatorOf(peers.self()) - proof.creator() - 1, roster.size());
             accusations.add(new Accusation(proof, clock.nowMillis() + turn * SWEEP_MILLIS));
         }

@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.replica.Effects;
 
 /** Tells whether the event log is on disk up to some earlier moment, and whether a disk hangs. */
@@ -41,6 +42,11 @@ public final class Durability {
 
     public void note(Note note) {
         effects.note(note);
+    }
+
+    public void keep(ForkProof proof) {
+        effects.keepProof(proof);
+        sync();
     }
 
     public void synced(long mark) {

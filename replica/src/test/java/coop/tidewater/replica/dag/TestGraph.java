@@ -73,7 +73,7 @@ final class TestGraph implements EventBuffer.Listener {
                 host,
                 host.counters,
                 this);
-        forks = new ForkDetector(committee, graph, tips, host.peers, host, host.counters);
+        forks = new ForkDetector(committee, graph, tips, durability, host.peers, host, host.counters);
         forkSync = new ForkSync(roster, tips, buffer, forks, host.peers, host);
         forkServer =
                 new ForkServer(roster, graph, tips, availability, new ServeQuota(seats, host.link, host), host.peers);

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.replica.host.Note;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,8 @@ public interface NodeLog {
 
     /** The notes that it held when it was opened. */
     List<Note> notes();
+
+    List<ForkProof> proofs();
 
     /** The highest event that the node has signed, of those that an open log holds. */
     @Nullable
@@ -37,4 +40,6 @@ public interface NodeLog {
     record Admitted(Event event, boolean isOwn) implements Entry {}
 
     record Noted(Note note) implements Entry {}
+
+    record Proved(ForkProof proof) implements Entry {}
 }

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim.store;
 import coop.tidewater.node.log.EventLog;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.replica.host.Note;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +68,11 @@ public final class RealLog implements NodeLog {
     }
 
     @Override
+    public List<ForkProof> proofs() {
+        return log().proofs();
+    }
+
+    @Override
     public @Nullable Event ownNewest() {
         return log().ownNewest();
     }
@@ -97,6 +103,7 @@ public final class RealLog implements NodeLog {
             switch (entry) {
                 case Admitted(Event event, boolean isOwn) -> log().append(event, isOwn);
                 case Noted(Note note) -> log().append(note);
+                case Proved(ForkProof proof) -> log().append(proof);
             }
         }
         log().sync();
