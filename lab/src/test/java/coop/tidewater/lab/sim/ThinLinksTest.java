@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.protocol.event.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Flooder;
@@ -8,6 +7,7 @@ import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.time.Micros;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
