@@ -8,4 +8,8 @@
 | model-2 | A rent is held while the quota is full. The landlord cannot forgive a month that was over before then. | `DebtBook.isUnconfirmed` did not read the note of its last month. |
 | model-3 | A month is paid and its mandate cancelled under version 2. After the upgrade, a sealed transfer pays it again. | `Collected.hasBesides` passes over version 2's marks, which name no recipient. |
 
-**model-3 is open,** and its seed is expected to fail. Such a mark hashes the name with the recipient, and a sealed transfer hides the name. So the only fix is to refuse all of that account's sealed references, to anybody, until the month is over. That was not built. By reading, our clients find the rent's name among the last 1,000 lines of the statement and leave it plain, and the ledger then refuses the payment. A forgiven month has no line, though, and on four real nodes `commons pay` did pay one.
+**model-3's fix.** Such a mark hashes the name with the recipient, so the ledger cannot test a sealed reference against it. Its signer can. The ledger now refuses the transfer unless it lists a mark of zeros, which says that the signer has. Both libraries leave a reference plain if it matches, and list the zeros otherwise. Listing the old mark itself would have told the payee about rents to others.
+
+The first guess was that all of the account's sealed references must be refused for the month. That now happens only to a library of version 2.
+
+Seed 123 was an expected failure, and passes. `OwedOrPaidTest.aSealedPaymentIsDoneOnlyIfItsSignerHasLookedAtVersion2sMarks` is new, and the tester's script passes on four real nodes.

@@ -2,7 +2,7 @@
 
 **The problem.** Version 2 paid months twice and called unpaid ones paid. Every node agreed on those outcomes, so no check of the order saw them.
 
-**The choice.** `DebtModelTest` gives the same random actions to the ledger and to a plain model, and compares every verdict and balance. The model keeps one list of months, one invoice and one refund for each debtor, creditor and name. It was written from `docs/MEMBERS.md` and `docs/PROTOCOL.md`, before its author read the rules or the reports of their bugs.
+**The choice.** `DebtModelTest` gives the same random actions to the ledger and to a plain model, and compares every verdict and balance, and each creditor's lists. The model keeps one list of months, one invoice and one refund for each debtor, creditor and name. It was written from `docs/MEMBERS.md` and `docs/PROTOCOL.md`, before its author read the rules or the reports of their bugs.
 
 A seed has 300 steps over up to nine years: transfers, sealed transfers, requests, links, runs, a treasury's payments, collections, forgiveness, refunds, cancelled and confirmed mandates, changes of keys, recoveries, full quotas and crowded blocks. Every third seed begins in version 2, and is upgraded after 100 steps or just before that version's first wrong answer.
 
@@ -10,7 +10,11 @@ A seed has 300 steps over up to nine years: transfers, sealed transfers, request
 ./commons test -pl ledger -am -Dtest=DebtModelTest -Dseeds=10000 -DfirstSeed=1000000 -Dtell=true
 ```
 
-CI runs 200 seeds. Under version 2's rules, 383 of 400 seeds disagree. Under version 3 it found [three bugs](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md). A seed that meets an open one ends there.
+CI runs 200 seeds. Under version 2's rules, 383 of 400 seeds disagree. Under version 3 it found [three bugs](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md).
+
+Seed 1003398 failed in version 3 for a fault of version 2, which had not counted a row for an ended rent. Its verdict and the balances were right, so the life was upgraded with a wrong debt. The lists are now compared after every block.
+
+Every fourth seed also lives from a state of version 1, with rents that are in arrears, collected or ended, and with paid requests. That state is made up, and today's rules count the vote for the move. It found [model-7](bug-model-7-a-bare-row-reached-an-invoice.md), and an open [fault of spelling](bug-rules-leads-closed-accounts.md), whose month such a life now waits out.
 
 **Wrong guesses.** The model followed the ledger where the manual allows both readings:
 
@@ -21,4 +25,4 @@ CI runs 200 seeds. Under version 2's rules, 383 of 400 seeds disagree. Under ver
 - A rent stays with the key that set it up, even once that key is rotated. The next recovery holds it.
 - A row's mark has the time of its block.
 
-**What it leaves out.** It takes keys and locks on the ledger's word. While quotas are full it accepts *over budget* for anything, and any way of adding months up that keeps their sum. It has no move from version 1, whose rules this build cannot run, and no long names, credit limits, closed accounts, invoices to anybody, treasuries' runs or payments that name what is `left`.
+**What it leaves out.** It takes keys and locks on the ledger's word. While quotas are full it accepts *over budget* for anything, and any way of adding months up that keeps their sum. It has no long names, credit limits, closed accounts, invoices to anybody, treasuries' runs or payments that name what is `left`.

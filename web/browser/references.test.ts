@@ -110,3 +110,23 @@ test("a sealed reference gets past none of the checks against paying twice", asy
   await outbox.act({ ...rent, name: "Shed" });
   await expect(alice.balance).toHaveText("951 credits");
 });
+
+test("a library doubts the rest of a month that was paid by hand, though its rent was set up anew", async ({
+  network,
+}, info) => {
+  const month = monthOf(BigInt(Date.now()));
+  const next = new Date(Date.UTC(1970, Number(month) + 1)).toISOString().slice(0, 7);
+  for (const command of [
+    "mandate monthly Loft bob 100",
+    "pay bob 30 --reference Loft",
+    "mandate cancel Loft",
+    `mandate monthly Loft bob 120 --from ${next}`,
+    "pay bob 70 --reference Rest",
+  ])
+    await network.commons(...command.split(" "), "--as", "carol");
+  await network.settle();
+
+  const outbox = new Outbox(network.member("bob"), new FolderStore(info.outputPath("outbox")));
+  const rest = { kind: "collect", payer: 2n, name: "Loft", recipient: 1n, amount: 70n, month } as const;
+  await expect(outbox.act(rest)).rejects.toMatchObject({ line: { amount: 70n } });
+});

@@ -34,7 +34,9 @@ export function cast(electorate: Electorate, before: Access, vote: Vote): Access
     const isCarried = motion.kind !== "halt" && support(voted, motion, counts) >= before.board.quorum;
     return isCarried ? carrying({ ...voted, votes: votes.filter((each) => !isFor(motion)(each)) }, motion) : voted;
   }
-  const leader = votes.find((each) => each.motion.kind !== "halt" && leads(voted, each.motion, counts))?.motion;
+  const leader = votes.find(
+    (each) => each.motion.kind !== "halt" && leads(electorate, voted, each.motion, counts),
+  )?.motion;
   if (!leader) return voted;
   const hasSameHeir = equal(concat(...carrying(before, leader).keys), concat(...carrying(voted, leader).keys));
   const { pending, pause, board } = hasSameHeir ? before : voted;
@@ -54,6 +56,10 @@ export const isFor = (motion: Motion) => (vote: { readonly motion: Motion }) => 
 export const trusteeOf = ({ keys, board }: Access, { voter }: Pick<Vote, "voter">) =>
   board.trustees[Number(voter) - keys.length];
 
+/** Under version 1, an office ends with the key that was named. */
+export const serves = (electorate: Electorate, { account, key }: Access["board"]["trustees"][number]) =>
+  electorate.version > 1n || hasKey(electorate.accessOf(account) ?? { keys: [] }, key);
+
 /** Passes the account's own votes, and those of trustees whose keys stand so in their own accounts. */
 const whoseKey = (electorate: Electorate, ward: Access, stands: typeof keeps) => (vote: Vote) => {
   const trustee = trusteeOf(ward, vote);
@@ -69,13 +75,16 @@ function needsNobodyElse(access: Access, { voter, motion }: Vote): boolean {
   return isAlone(access) || resigns || (motion.kind === "grant" && motion.mandate.kind !== "departure");
 }
 
-function leads(access: Access, motion: Motion, counts: (vote: Vote) => boolean): boolean {
+function leads(electorate: Electorate, access: Access, motion: Motion, counts: (vote: Vote) => boolean): boolean {
   const backing = support(access, motion, counts);
   const hasQuorum = backing >= access.board.quorum;
   const rivals = access.votes.filter((vote) => !isFor(motion)(vote));
   const ownerVotes = access.votes.some((vote) => !trusteeOf(access, vote));
   if (rivals.length === 0) return ownerVotes || hasQuorum;
-  const isMajority = 2 * backing > access.board.trustees.length + Number(ownerVotes);
+  const voters = access.board.trustees.filter(
+    (each) => serves(electorate, each) || access.votes.some((vote) => trusteeOf(access, vote) === each),
+  );
+  const isMajority = 2 * backing > voters.length + Number(ownerVotes);
   return hasQuorum && isMajority && rivals.every((rival) => support(access, rival.motion, () => true) < backing);
 }
 

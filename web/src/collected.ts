@@ -48,7 +48,7 @@ export const settledNamesOf = (payer: Payer, access: Access, recipient: bigint) 
     .map((mark) => (mark < EARLIER ? 0n : mark % FOLDED).toString(16).padStart(6, "0"));
 
 /** A mandate that is not due may also have yet to begin. */
-export const hasPaidMonth = (payer: Payer, rent: Monthly, month: bigint) =>
+export const hasPaidMonth = (payer: Payer, rent: Named & Pick<Monthly, "nextMonth">, month: bigint) =>
   rent.nextMonth > month && marksOf(payer, month).some((mark) => isOf(mark, rent));
 
 /** A mark of version 1 that none of the payer's mandates explains may be any spelling. */

@@ -117,7 +117,8 @@ function describe(version: bigint, before: Access, result: Access | Verdict, wai
     verdict,
     when: verdict !== "done" ? "refused" : leads ? "after delay" : waiting ? "needs votes" : "at once",
     due: leads ? next.pending?.due : undefined,
-    locked: isLocked(next),
+    // In version 1, only a halt locks a treasury.
+    locked: version === 1n && next.board.areOfficers ? next.votes.some(isFor({ kind: "halt" })) : isLocked(next),
     goesOn: leads ? undefined : next.pending,
     removedKeys,
     newFirstKey:

@@ -4,6 +4,7 @@ import { accessOf, localMonthOf, type Monthly, monthOf, openMonths } from "./acc
 import type { Operation, Row } from "./actions.ts";
 import { startOfMonth } from "./calendar.ts";
 import { claimCodeIn } from "./claims.ts";
+import { hasPaidMonth } from "./collected.ts";
 import type { Trying } from "./failover.ts";
 import type { Line } from "./lines.ts";
 import { entriesOf } from "./lists.ts";
@@ -85,7 +86,7 @@ export function lookalikeOf(
   const hadBegun = (line: Line, rent: RentTerms) =>
     rent.nextMonth > month + 1n && line.time < start
       ? isSignedByRecipient(line)
-      : rent.hasBegun !== false || line.time >= startOfMonth(rent.nextMonth);
+      : rent.hasBegun !== false || line.time >= start || line.time >= startOfMonth(rent.nextMonth);
   // Whatever bears a rent's name goes to it, once it has begun. Version 1 counted only collections.
   const wasCounted = (line: Line, rent: RentTerms) =>
     verifier.hadLeftVersion1Before(line.time) ? hadBegun(line, rent) : isOnTerms(rent, line) && line.time < start;
@@ -153,7 +154,10 @@ export class RentWatch {
       const lines = byParty.get(isOwn ? whole(rent.recipient) : payer);
       if (!lines) continue;
       const rents = isOwn ? monthliesOf(own, time) : (tenants.get(payer) ?? (await this.#rentsFrom(payer)));
-      const terms = rents.find(({ name, nextMonth }) => isSameName(name, rent.name) && nextMonth !== month + 1n);
+      // The ledger refuses a repeat. But a rent that only begins next month may still owe this one under an earlier mandate.
+      const isPaid = (each: RentTerms) =>
+        each.nextMonth === month + 1n && (isOwn && own ? hasPaidMonth(own, each, month) : each.hasBegun !== false);
+      const terms = rents.find((each) => isSameName(each.name, rent.name) && !isPaid(each));
       const mandate = terms && { ...terms, amount: whole(rent.amount) };
       const line =
         mandate &&

@@ -20,7 +20,7 @@ import {
   votingKey,
 } from "./access.ts";
 import type { Verdict } from "./actions.ts";
-import { cast, type Electorate, isFor, trusteeOf } from "./ballot.ts";
+import { cast, type Electorate, isFor, serves, trusteeOf } from "./ballot.ts";
 import { knownOf, mayHavePaidInVersion2 } from "./collected.ts";
 import { isSameName } from "./payment-name.ts";
 import type { Account, AccountCard } from "./state.ts";
@@ -58,12 +58,15 @@ export function vote(electorate: Electorate, signer: Voter, ward: Party, motion:
       : placeAsTrustee(signer, ward.access, motion);
   const maySpend = !signer.account.frozen && empowers(signer.access, signer.key);
   if (place < 0 || isOffered(signer.access) || (isOfMandate(motion) && !maySpend)) return "no vote";
+  const trustee = trusteeOf(ward.access, { voter: BigInt(place) });
+  if (trustee && !serves(electorate, trustee) && !isOpenToFormerTrustees(electorate, ward.access, motion))
+    return "no vote";
   const verdict = comesLate(ward.access, motion, electorate.version)
     ? "unfit change"
     : check(electorate, signer, ward, motion);
   if (verdict !== "done") return verdict;
   const voter = BigInt(place);
-  const named = trusteeOf(ward.access, { voter })?.key;
+  const named = trustee?.key;
   const isNoted = named
     ? !equal(named, signer.key)
     : motion.kind === "revoke" && hasKey(ward.access, motion.key) && !equal(motion.key, signer.key);
@@ -121,6 +124,14 @@ function placeAsTrustee({ number, access: own, key }: Voter, ward: Access, motio
   const lockers = ward.votes.filter((each) => locks(ward, each)).flatMap((each) => trusteeOf(ward, each)?.key ?? []);
   const removesALocker = motion.kind === "revoke" && hasKey({ keys: lockers }, motion.key);
   return !isLocked(own) || !areOfficers || removesALocker ? ward.keys.length + trustees.indexOf(named) : -1;
+}
+
+/** They may withdraw, and help to replace a board that has no quorum left. */
+function isOpenToFormerTrustees(electorate: Electorate, ward: Access, motion: Motion): boolean {
+  const { trustees, areOfficers, quorum } = ward.board;
+  const isOwners = ward.votes.some((each) => !trusteeOf(ward, each) && isFor(motion)(each));
+  const isStranded = trustees.filter((each) => serves(electorate, each)).length < quorum;
+  return motion.kind === "withdraw" || (motion.kind === "appoint" && (areOfficers || isOwners) && isStranded);
 }
 
 function comesLate(access: Access, motion: Motion, version: bigint): boolean {

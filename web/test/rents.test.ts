@@ -33,3 +33,11 @@ test("a first rent that was paid in advance is still in doubt once a later month
   assert.equal(isInDoubt(undefined), true);
   assert.equal(isInDoubt(7n), false, "the landlord's own collection was for an earlier month");
 });
+
+test("a part that went to a month is in no doubt once the rent has been set up anew from the next", () => {
+  const verifier = { hadLeftVersion1Before: () => true } as unknown as Verifier;
+  const time = BigInt(Date.parse("2027-01-12T12:00Z"));
+  const part = { flow: "received", counterparty: 0n, amount: 1n, reference: "Rent", time } as Line;
+  const raised = { ...mandate, nextMonth: JANUARY + 1n, hasBegun: false };
+  assert.equal(lookalikeOf(rent, [raised], [part], "received", verifier), undefined);
+});

@@ -8,6 +8,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.YearMonth;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,19 @@ class ClaimCommandsTest {
 
             assertThat(network.fails("mandate monthly Flat bob 100 --as alice")).contains("takes its place", "--from");
             network.succeeds("mandate monthly Flat bob 100 --beside-rent --as alice");
+        }
+    }
+
+    @Test
+    void theRestOfAMonthIsCollectedAfterItsRentWasRaised(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, false)) {
+            network.succeeds("mandate monthly Rent bob 100 --as alice");
+            network.succeeds("pay bob 30 --reference Rent --as alice");
+            network.succeeds("mandate cancel Rent --as alice");
+            network.succeeds("mandate monthly Rent bob 120 --as alice --from "
+                    + YearMonth.now(ZoneId.systemDefault()).plusMonths(1));
+
+            assertThat(network.succeeds("mandate collect alice --as bob")).contains("70 credits");
         }
     }
 

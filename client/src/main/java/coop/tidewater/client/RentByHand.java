@@ -109,7 +109,8 @@ public final class RentByHand {
         if (rent.nextMonth() > month + 1 && line.timeMillis() < startMillisOf(month)) {
             return isSignedByRecipient(line);
         }
-        return rent.hasBegun() || line.timeMillis() >= startMillisOf(rent.nextMonth());
+        // A month from before this mandate is owed under an earlier one.
+        return rent.hasBegun() || line.timeMillis() >= startMillisOf(Math.min(month, rent.nextMonth()));
     }
 
     private static boolean isSignedByRecipient(StatementLine line) {

@@ -14,6 +14,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealedTransfersTest {
     private static final long PAYER = 4;
@@ -96,6 +98,21 @@ class SealedTransfersTest {
             change(PAYEE, ClaimChange.forgive(PAYER, name, ClaimKey.INVOICE, 1));
         }
         assertThat(perform(PAYER, allButTheLast)).isEqualTo(Verdict.UNSEEN_NAME);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-95: an ended invoice is in none of its debtor's lists",
+            withExceptions = AssertionError.class)
+    void aPayerCanSealWithTheNamesInItsOwnLists() {
+        change(PAYEE, ClaimChange.bill(PAYER, "No. 7", 1, 0));
+        change(PAYEE, ClaimChange.forgive(PAYER, "No. 7", ClaimKey.INVOICE, 1));
+        String[] seen = Stream.of(Sorts.DEBTS, Sorts.OFFERS)
+                .flatMap(sort -> Town.list(ledger, sort, PAYER, ClaimKey.firstOf(PAYEE)).values().stream())
+                .map(Claim::name)
+                .toArray(String[]::new);
+
+        assertThat(perform(PAYER, sealed(PAYEE, 1, seen))).isEqualTo(Verdict.DONE);
     }
 
     @Test

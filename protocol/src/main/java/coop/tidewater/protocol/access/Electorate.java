@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.state.Account;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,11 @@ public record Electorate(LongFunction<Optional<Account>> accounts, long timeMill
     public boolean holdsKey(Board.Trustee trustee) {
         return accounts.apply(trustee.account()).isPresent()
                 && accessOf(trustee.account()).keys().contains(trustee.key());
+    }
+
+    /** Under version 1, an office ends with the key that was named. */
+    boolean serves(Board.Trustee trustee) {
+        return version > Version.FIRST || holdsKey(trustee);
     }
 
     public boolean isFirstKey(Board.Trustee trustee) {
@@ -79,7 +85,7 @@ public record Electorate(LongFunction<Optional<Account>> accounts, long timeMill
     }
 
     private Ballot ballotOf(Access ward) {
-        return new Ballot(vote -> !ward.isTrustee(vote.voter()) || isKept(ward.casterOf(vote)));
+        return new Ballot(vote -> !ward.isTrustee(vote.voter()) || isKept(ward.casterOf(vote)), this::serves);
     }
 
     private boolean isKept(Board.Trustee caster) {

@@ -17,8 +17,13 @@ import java.util.OptionalLong;
  * @param before the access of the account that is to change
  * @param next that access just after the action
  * @param finished that access once the change has taken effect
+ * @param locked just after the action
  */
-public record Forecast(Verdict verdict, When when, Access before, Access next, Access finished) {
+public record Forecast(Verdict verdict, When when, Access before, Access next, Access finished, boolean locked) {
+    public Forecast(Verdict verdict, When when, Access before, Access next, Access finished) {
+        this(verdict, when, before, next, finished, next.isLocked());
+    }
+
     public enum When {
         REFUSED,
         AT_ONCE,
@@ -53,7 +58,7 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
         return electorate.version() == Version.FIRST ? forecast.inVersion1() : forecast;
     }
 
-    /** There, a mandate ends with the key that granted it. */
+    /** There, a mandate ends with the key that granted it, and only a halt locks a treasury. */
     private Forecast inVersion1() {
         Access left = finished;
         for (Mandate mandate : before.mandates()) {
@@ -61,7 +66,8 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
                 left = left.withMandate(mandate.name(), Optional.empty());
             }
         }
-        return new Forecast(verdict, when, before, when == When.AT_ONCE ? left : next, left);
+        boolean isLocked = next.board().areOfficers() ? next.hasVoteFor(Motion.HALT) : locked;
+        return new Forecast(verdict, when, before, when == When.AT_ONCE ? left : next, left, isLocked);
     }
 
     private static Forecast ofVote(Voter voter, long ward, Motion asked) {
@@ -94,11 +100,6 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
     /** Another motion, which leads in spite of this action. */
     public Optional<Motion> goesOn() {
         return next.pendingMotion().filter(_ -> when != When.AFTER_DELAY);
-    }
-
-    /** Just after the action. */
-    public boolean locked() {
-        return next.isLocked();
     }
 
     public List<PublicKey> removedKeys() {

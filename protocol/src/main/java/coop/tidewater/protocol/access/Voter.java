@@ -73,10 +73,24 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         if (!isOfficer && Motion.isOfMandate(motion)) {
             return false;
         }
+        if (!electorate.serves(ward.trustee(voter)) && !isOpenToFormerTrustees(ward, motion)) {
+            return false;
+        }
         // A locked account's key may be a thief's. As an officer it may only free two accounts that lock each other.
         Access own = electorate.accessOf(signer);
         return own.votingKey(ward.trustee(voter).key()).equals(key)
                 && (!own.isLocked() || !isOfficer || removesALocker(ward, motion));
+    }
+
+    /** They may withdraw, and help to replace a board that has no quorum left. */
+    private boolean isOpenToFormerTrustees(Access ward, Motion motion) {
+        Board board = ward.board();
+        boolean isOwners = ward.votes().stream()
+                .anyMatch(vote -> !ward.isTrustee(vote.voter()) && vote.motion().equals(motion));
+        return motion instanceof Motion.Withdraw
+                || (motion instanceof Motion.Appoint
+                        && (board.areOfficers() || isOwners)
+                        && board.trustees().stream().filter(electorate::serves).count() < board.quorum());
     }
 
     private static boolean removesALocker(Access treasury, Motion motion) {
