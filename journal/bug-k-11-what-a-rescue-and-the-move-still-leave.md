@@ -6,8 +6,7 @@ All five were found by reading the journal. None is mended.
 store that can be listed, since today's one note is written anew for each. That was not built. An older lost transfer can be repeated by hand, and the outbox lets it through. `web/test/receipt-book.test.ts` shows it, and
 is expected to fail.
 
-**k-10. History that a vote released under version 1 stays only in archives.** That vote allowed its loss. Lines after such a gap cannot be derived again for the shards. By reading, their periods go on counting in
-`commons_history_unimported`, so operators who follow the changelog keep the archives, for good. It was not tried, and has no test: no fixture holds such a vote with a gap.
+**k-10** has [its own entry](bug-k-10-lines-behind-a-gap.md).
 
 **k-57. If no node saves version 1's last block, the move needs a rescue.** The old release hangs up before its share has left, and cannot be changed. The new one would have to gather signatures for an old block, which
 is what a rescue does. Nothing is lost: `MoveTest.ifItFailsBeforeItHasGivenThemTheOthersWaitAndARescueMakesThemAgain`.

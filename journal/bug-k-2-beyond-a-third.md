@@ -1,14 +1,42 @@
 # k-2, k-7, k-4 and k-60: losses once over a third of the disks are gone
 
-**Open.** All were found by reading earlier entries, and all take more faults than the ledger promises to outlast. No fix was built: the time went to the losses within that bound.
+All were found by reading earlier entries, and all take more faults than the ledger promises to outlast. Their tests are in `BeyondAThirdTest`.
 
-| Id | What happens | What a fix takes |
-|---|---|---|
-| k-2 | A new disk never fetches released history whole, even with `history = all`. So it soon rests on the shards alone | The ledger takes skipped blocks, lines and pages only above what is released, and all its fetching holds up `serving`. Both must change. It would help only networks small enough to keep everything. An archive gives the same slack today |
-| k-7 | Erasing one text from the remains of a lost period zeroes its neighbours too | Zero only the text, and read the others by their posts' own hashes, since their cells no longer verify. That is a second way of reading shards |
-| k-4 | A block's lines can be on no node, though the block is | Each account's chain from before the gap, which a snapshot overwrites ([841](841-three-failed-disasters-and-their-cost.md)) |
-| k-60 | A node that lacks what no peer has stays `filling in` until a vote or an erasure | The status is true. A node cannot tell a peer that is gone from one that is away, so only a vote can give that data up |
+## k-2: a new disk never got released history back
 
-`BeyondAThirdTest` expects them to fail. Of k-60 it shows only the case of lines.
+**How it showed.** Once every disk had been replaced, history rested on the shards alone, whatever `history` said. Three of four shard folders then took it with them.
 
-k-62, a slow repair on a starved machine, was mended before: the thread no longer gives way ([790](790-sixteen-nodes-and-the-worst-third.md)). That run was not repeated.
+**Fix.** The `Copier` fetches the stripes of each period that the ledger lacks, and keeps their data shards beside the seat's own. Reading a stripe looks there first. So repairs for peers, new editions and lending all work from one seat, and a copy goes with its edition when a text is erased.
+
+| Other option | Why not |
+|---|---|
+| Write it into the ledger ([662](662-a-seal-releases.md)) | Blocks, lines and pages each have their own gaps, pruning and erasing, and all of them hold up `serving` |
+| Keep the newest that fit, as the ledger does | Each returning node of a large network would fetch 20 GB, which is hours of its history |
+
+So it copies only while all history fits the limit, which is 20 GB unless it is set.
+
+**Cost.** Up to that much more in `data/shards`, and 2 Mbit/s while it fetches. A start reads the heads of all periods up to the limit, 160 a second.
+
+**What stays, and must.** Take a stripe of which no disk has a whole copy, and fewer shards are left than it has data shards. The code is linear, so many contents have those very shards. Only the hash tells them apart. That is the case once history has outgrown every survivor's limit, or before a survivor has fetched it.
+
+## k-4: lines on no node, though their blocks were
+
+**Cause.** A node writes skipped lines backward, from chains that a peer tells it. If no peer had them, their period never sealed, and nothing was released any more.
+
+**Fix.** After 20 s without a step, a seat makes that period's lines from the blocks, forward from the genesis, as the import of version 1 does. The seal releases them, which closes the gap. It stops as soon as a peer does answer. [841](841-three-failed-disasters-and-their-cost.md) had looked only at ways to keep the old chains.
+
+**Cost.** Every block is read once. That is far too much after years at the target's load, where the vote to release remains.
+
+## k-7: an erasure destroyed its neighbours
+
+**Cause.** A lost period can have no new edition, so its shards were zeroed wherever they told of the text. A shard with a hole proves nothing.
+
+**Fix.** A seat first keeps every bundle of that stripe that can still be read, without the erased texts, as its `Salvage`. A bundle proves its posts by their path to the page's root. Readers of a doubted period ask for it with a new question. The test demands that exactly the same other posts can be read before and after each of two erasures.
+
+**What stays.** The stripe's parity must go, since it tells of the text. A node of the release before does not know the new question.
+
+## k-60: `filling in` for good
+
+Of lines, it went with k-4. For a block, a node cannot tell a peer that is gone from one that is away: it hears the same from both. If it said that it was back, the next disk might be replaced, and that may be the last copy.
+
+**Open:** a text that every seat lacks is given up only once its page is full. The seats could say so earlier, but a hold names a period, and such a page has none. That new rule was not built. Erasing the post ends the wait. One case is expected to fail.

@@ -7,6 +7,7 @@ import coop.tidewater.ledger.history.ShardPlacement;
 import coop.tidewater.ledger.history.WholeCopy;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.proof.Lineage;
@@ -17,6 +18,7 @@ import coop.tidewater.protocol.state.Reach;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
@@ -95,6 +97,39 @@ public final class LedgerView implements SealingView {
     /** Drops what it may at once, and not at the next checkpoint. The ledger is then to be closed. */
     public void pruneNow() {
         ledger.vault().pruner().pruneNow(state());
+    }
+
+    @Override
+    public long awaitedLinesHeight() {
+        return ledger.holder.skippedLines.awaitedHeight();
+    }
+
+    @Override
+    public long maxHistoryBytes() {
+        return ledger.vault().pruner().maxBytes();
+    }
+
+    @Override
+    public boolean hasWhole(Period.Span span) {
+        long first = span.after().height() + 1;
+        // Of the block that a snapshot is of, the ledger may have only the header.
+        return LongStream.rangeClosed(first, span.through().height())
+                        .allMatch(height -> header(height).isPresent())
+                && !(span.hasBlocks() && ledger.blocks(first, 1, 0).isEmpty())
+                && LongStream.range(span.after().pages(), span.through().pages())
+                        .allMatch(state().certifiedPosts()::holdsAllOf)
+                && (!span.hasLines() || hasLinesOf(span));
+    }
+
+    private boolean hasLinesOf(Period.Span span) {
+        return header(span.linesAfter() + 1)
+                .flatMap(first -> header(span.linesThrough())
+                        .flatMap(last -> ledger.vault().lines().between(first.firstPosition() - 1, last.position())))
+                .isPresent();
+    }
+
+    private Optional<BlockHeader> header(long height) {
+        return ledger.vault().history().certifiedHeader(height).map(CertifiedHeader::header);
     }
 
     @Override

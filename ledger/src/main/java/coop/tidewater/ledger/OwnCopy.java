@@ -7,6 +7,7 @@ import coop.tidewater.ledger.history.WholeCopy;
 import coop.tidewater.ledger.lines.CanonicalLines;
 import coop.tidewater.ledger.lines.DerivedLines;
 import coop.tidewater.ledger.lines.LineGroup;
+import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.lines.RecentLines;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
@@ -17,11 +18,14 @@ import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.statement.LinePage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -123,7 +127,7 @@ final class OwnCopy implements WholeCopy {
         RecentLines own = ledger.vault().lines();
         Optional<List<CanonicalLines.Source>> kept = own.between(after, through);
         if (kept.isEmpty() && !archives.equals(ArchiveSource.NONE)) {
-            new DerivedLines(drafts, this::block).write(afterHeight, height, out);
+            derive(afterHeight, height, out);
             return;
         }
         kept.ifPresent(sources -> CanonicalLines.merge(sources, out));
@@ -131,5 +135,50 @@ final class OwnCopy implements WholeCopy {
         if (kept.isEmpty() || own.between(after, through).isEmpty()) {
             throw new NotHeldException("the lines up to block " + height);
         }
+    }
+
+    /** Only a vote to release can have left a gap in the blocks. */
+    private void derive(long afterHeight, long height, Consumer<LineGroup> out) {
+        if (!DerivedLines.isAfterAGap(drafts, afterHeight)) {
+            var hasGivenAny = new AtomicBoolean();
+            try {
+                new DerivedLines(drafts, this::block, Optional.empty()).write(afterHeight, height, group -> {
+                    hasGivenAny.set(true);
+                    out.accept(group);
+                });
+                return;
+            } catch (ArchivedException | NotHeldException lacking) {
+                if (hasGivenAny.get() || ledger.governance().archives().waived().height() == 0) {
+                    throw lacking;
+                }
+            }
+        }
+        new DerivedLines(drafts, this::block, Optional.of(this::chainAt)).write(afterHeight, height, out);
+    }
+
+    /** Goes back from the certified chain, as a statement does. */
+    private LineChain chainAt(long account, long position) {
+        LineChain chain =
+                ledger.books().state().certifiedAccount(account).orElseThrow().lines();
+        while (chain.position() > position) {
+            rest.run();
+            LineChain end = chain;
+            chain = lastPage(ledger.lines(), account, end)
+                    .orElseGet(() -> archives.fromAny(
+                            "the lines up to position " + end.position(),
+                            copy -> lastPage(copy.lines(), account, end)
+                                    .orElseThrow(() -> new ArchivedException("it lacks them"))))
+                    .above(position)
+                    .before();
+        }
+        return chain;
+    }
+
+    private static Optional<LinePage> lastPage(LineSource source, long account, LineChain end) {
+        Optional<LinePage> page = source.volumeAt(end.position())
+                .flatMap(volume -> volume.reaching(account, end.position()))
+                .map(group -> group.page().through(end.position()));
+        page.ifPresent(unproved -> unproved.open(end));
+        return page;
     }
 }

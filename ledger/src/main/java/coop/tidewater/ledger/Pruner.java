@@ -146,6 +146,10 @@ final class Pruner {
         return Run.of(Table.HISTORY_SIZES, height, out -> out.varint(total));
     }
 
+    long maxBytes() {
+        return maxBytes;
+    }
+
     /** As far as it has pruned since the start. */
     long firstKeptHeight() {
         return firstKeptHeight;

@@ -54,7 +54,7 @@ final class SkippedLines {
     private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
 
     /** The end of the newest gap, if it has been looked at. */
-    private Optional<Unlined> next = Optional.empty();
+    private volatile Optional<Unlined> next = Optional.empty();
 
     SkippedLines(Storage vault) {
         this.vault = vault;
@@ -117,6 +117,11 @@ final class SkippedLines {
             }
         }
         return next;
+    }
+
+    /** The last block whose lines it is waiting for, or 0. Any thread may ask. */
+    long awaitedHeight() {
+        return next.map(Unlined::lastHeight).orElse(0L);
     }
 
     /** It begins and ends with a block that has actions. */

@@ -57,6 +57,10 @@ record Metrics(PrometheusRegistry registry) {
                 "Of those, the ones that still rest on version 1's archives. NaN until the node has looked",
                 () -> history.health().isKnown() ? history.health().unimported() : Double.NaN);
         gauge(
+                "commons_history_uncopied",
+                "Released periods that this node is to keep whole, and has yet to check or fetch. NaN until the node has looked",
+                () -> history.health().isKnown() ? history.health().uncopied() : Double.NaN);
+        gauge(
                 "commons_history_lacking",
                 "Sealed periods of which this node lacks its shards",
                 () -> history.health().lacking());

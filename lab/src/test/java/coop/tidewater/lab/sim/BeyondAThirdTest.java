@@ -4,13 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.sim.store.ShardDisk;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.archive.ArchivedException;
+import coop.tidewater.ledger.archive.PostExcerpt;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.state.Post;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What is lost though it need not be, once over a third of the seats lose their disks together. */
+/** What is still saved once over a third of the seats lose their disks together. */
 class BeyondAThirdTest {
     private static ShardedNetwork withHistory(int seats, long historyBytes) {
         var network = new ShardedNetwork(seats, seats, historyBytes);
@@ -20,51 +31,167 @@ class BeyondAThirdTest {
         return network;
     }
 
+    private static ShardedNetwork afterEveryDiskWasReplaced(int seats, long historyBytes) {
+        ShardedNetwork network = withHistory(seats, historyBytes);
+        for (ShardedNetwork.Peer peer : network.peers.values()) {
+            network.replaceDisk(peer);
+            network.runUntil(() -> peer.health.awaited().isEmpty() && peer.health.uncopied() == 0);
+        }
+        assertThat(network.peers.values())
+                .allMatch(peer -> peer.ledger.blocks(1, 0).isEmpty());
+        return network;
+    }
+
+    private static void loseTheShardsFrom(int seat, ShardedNetwork network) {
+        network.peers.tailMap(seat).values().forEach(peer -> {
+            peer.shards = new ShardDisk();
+            peer.start(peer.store);
+        });
+    }
+
+    private static void pass(int minutes, ShardedNetwork network) {
+        for (int left = minutes; left > 0; left -= 5) {
+            network.nowMillis += 5 * 60_000;
+            network.run(2_000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, " + Ledger.KEEP_ALL_HISTORY, "7, 20000000000"})
+    void oneNewDiskGivesAllOthersTheirShardsAgain(int seats, long historyBytes) {
+        ShardedNetwork network = afterEveryDiskWasReplaced(seats, historyBytes);
+
+        network.peers.tailMap(1).values().forEach(network::replaceDisk);
+        network.settle();
+
+        network.audit(network.peers.tailMap(seats / 2).keySet()).run();
+    }
+
     @Test
-    @ExpectedToFail(value = "bug-k-2: released history is never fetched whole", withExceptions = AssertionError.class)
-    void aNewDiskThatIsToKeepAllHistoryGetsIt() {
-        ShardedNetwork network = withHistory(4, Ledger.KEEP_ALL_HISTORY);
-        ShardedNetwork.Peer peer = network.peers.get(3);
+    void anErasedTextLeavesSuchCopiesAndTheyFollowTheNewEdition() {
+        ShardedNetwork network = afterEveryDiskWasReplaced(4, Ledger.KEEP_ALL_HISTORY);
 
-        network.replaceDisk(peer);
+        network.erase(5);
+        network.settle();
+        network.run(10_000);
+        assertThat(network.isOnAnyShard(5)).isFalse();
+
+        loseTheShardsFrom(1, network);
+        network.settle();
+        network.audit(List.of(2, 3)).run();
+    }
+
+    /** The others have by then given up the stripe that has the text. */
+    @Test
+    void suchACopyStillHelpsIfItWasAwayForHoursAfterAnErasure() {
+        ShardedNetwork network = afterEveryDiskWasReplaced(4, Ledger.KEEP_ALL_HISTORY);
+        var erasure = List.of(network.erasureOf(5));
+        network.peers.get(0).isSilent = true;
+        network.peers
+                .tailMap(1)
+                .values()
+                .forEach(peer -> peer.shards.names().stream()
+                        .filter(name -> name.startsWith("0/0-") && !name.contains("-head-"))
+                        .forEach(peer.shards::delete));
         network.run(60_000);
+        network.order(erasure);
+        pass(90, network);
 
-        assertThat(peer.ledger.blocks(1, 0)).isNotEmpty();
+        network.peers.get(0).isSilent = false;
+        pass(90, network);
+        network.settle();
+
+        assertThat(network.isOnAnyShard(5)).isFalse();
+        network.audit(List.of(2, 3)).run();
+    }
+
+    @Test
+    void theCopiesGoOnceHistoryOutgrowsTheLimit() {
+        ShardedNetwork network = afterEveryDiskWasReplaced(4, Ledger.KEEP_ALL_HISTORY);
+        ShardedNetwork.Peer peer = network.peers.get(3);
+        assertThat(peer.shards.names()).anyMatch(name -> name.contains("-whole-"));
+
+        network.historyBytes = 100_000;
+        peer.start(peer.store);
+        network.run(10_000);
+
+        assertThat(peer.shards.names()).noneMatch(name -> name.contains("-whole-"));
+    }
+
+    @Test
+    void aSeatWhoseLedgerHasEverythingCopiesNothing() {
+        assertThat(withHistory(4, Ledger.KEEP_ALL_HISTORY).peers.get(0).shards.names())
+                .noneMatch(name -> name.contains("-whole-"));
+    }
+
+    @Test
+    void linesThatNoNodeHasAreMadeFromTheBlocksAndTheNodesStopFillingIn() {
+        ShardedNetwork network = withHistory(4, Ledger.KEEP_ALL_HISTORY);
+        Map<Integer, MemoryStore> backup = network.backUp();
+        network.dropsHolds = true;
+        IntStream.range(0, 12).forEach(_ -> network.act(50));
+        Ledger donor = network.ledger();
+        for (ShardedNetwork.Peer peer : network.peers.values()) {
+            peer.start(backup.get(peer.seat.id()));
+            peer.catchUpWith(donor, false);
+        }
+        assertThat(network.peers.values())
+                .allMatch(peer -> peer.ledger.arrears().lines().isPresent());
+        network.dropsHolds = false;
+        network.archives = network.audit(network.peers.keySet()).source();
+
+        network.runUntil(() -> network.peers.values().stream()
+                        .filter(peer -> peer.ledger.arrears().isNone())
+                        .count()
+                == 4);
+
+        network.requireNothingLost();
     }
 
     @Test
     @ExpectedToFail(
-            value = "bug-k-2: k-4 and k-60, lines cannot be made from blocks alone",
+            value = "bug-k-2: k-60, only a full page's texts are ever given up",
             withExceptions = AssertionError.class)
-    void aNodeThatHasAllBlocksStopsFillingInThoughNoPeerHasTheirLines() {
+    void nodesStopWaitingForATextThatNoneHasThoughItsPageIsNotFull() {
         var network = new ShardedNetwork(4, 4);
-        network.dropsHolds = true;
-        IntStream.range(0, 12).forEach(_ -> network.act(50));
-        ShardedNetwork.Peer peer = network.peers.get(3);
+        network.order(List.of(Action.of(network.sign(0, Operation.Publish.of(0, ShardedNetwork.textOf(0)))
+                .bareBytes())));
 
-        peer.start(new MemoryStore());
-        peer.catchUpWith(network.ledger(), false);
+        pass(180, network);
 
-        assertThat(peer.ledger.arrears().lines()).isEmpty();
+        assertThat(network.ledger().arrears().lacksPosts()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-2: k-7, the whole shard is zeroed", withExceptions = AssertionError.class)
-    void anErasureFromTheRemainsOfALostPeriodSparesTheNextPost() {
+    void erasuresFromTheRemainsOfALostPeriodSpareEveryOtherPostThatCouldBeRead() {
         ShardedNetwork network = withHistory(7, 0);
-        var erasure = List.of(network.erasureOf(5));
-        network.peers.tailMap(2).values().forEach(peer -> {
-            peer.shards = new ShardDisk();
-            peer.start(peer.store);
-        });
+        loseTheShardsFrom(2, network);
         network.run(60_000);
+        var readable = new ArrayList<>(readablePosts(network));
+        assertThat(readable).contains(5L, 6L, 7L).hasSizeLessThan(2 * Post.PER_PAGE);
 
-        network.order(erasure);
-        for (int minutes = 0; minutes < 90; minutes += 5) {
-            network.nowMillis += 5 * 60_000;
-            network.run(2_000);
+        for (long post : List.of(5L, 7L)) {
+            network.erase(post);
+            pass(90, network);
+
+            readable.remove(Long.valueOf(post));
+            assertThat(network.isInTheClearOnAnyShard(post)).isFalse();
+            assertThat(readablePosts(network)).isEqualTo(readable);
         }
+    }
 
-        assertThat(IntStream.of(5, 6).filter(network::isInTheClearOnAnyShard)).containsExactly(6);
+    private static List<Long> readablePosts(ShardedNetwork network) {
+        ArchiveSource seats = network.audit(network.peers.keySet()).source();
+        return LongStream.range(0, 2 * Post.PER_PAGE)
+                .filter(post -> {
+                    try {
+                        PostExcerpt found = seats.fromAny("it", copy -> copy.post(post));
+                        return found.post().hasBody(found.body());
+                    } catch (ArchivedException lost) {
+                        return false;
+                    }
+                })
+                .boxed()
+                .toList();
     }
 }

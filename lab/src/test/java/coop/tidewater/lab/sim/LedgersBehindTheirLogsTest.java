@@ -42,6 +42,12 @@ class LedgersBehindTheirLogsTest {
     /** It came back by a snapshot once the first blocks were released, so it can give the others nothing but a snapshot. */
     @Test
     void alsoIfThatNodeLacksTheBlocksWhichWereReleased() {
+        check(withOldLedgers(THREE, 0.001, 30).during(14, 15, new LostDisk(List.of(3), LostDisk.Loss.EMPTY)), 30);
+    }
+
+    /** Beside an archive, simulated nodes are set to keep no history. */
+    @Test
+    void andIfItIsSetToKeepNoneOfThem() {
         Script script = withOldLedgers(THREE, 0.001, 30)
                 .during(0, 60, new SimulatedArchives.Archiving(List.of(SimulatedArchives.Kind.HONEST), 1))
                 .during(14, 15, new LostDisk(List.of(3), LostDisk.Loss.EMPTY));

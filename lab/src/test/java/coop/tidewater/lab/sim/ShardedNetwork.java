@@ -333,14 +333,22 @@ final class ShardedNetwork {
     }
 
     /** Seats that have only just healed may have yet to say what they hold, and until then the ledger must refuse. */
-    void admitAfterFaults() {
-        admit(nextSeat, true);
+    void admitAfterFaults(boolean mayHaveToWait) {
+        admit(nextSeat, mayHaveToWait);
     }
 
     private void admit(int seat, boolean mayHaveToWait) {
         Candidate candidate = StandInSigner.newKeysFor(seat, nextSeat++);
         Verdict verdict = vote(new Change.Admit(candidate));
         if (mayHaveToWait && verdict == Verdict.TOO_MANY_SEATS) {
+            Roster roster = ledger().roster();
+            assertThat(LongStream.range(0, periods().sealing().periods())
+                            .mapToObj(periods()::get)
+                            .flatMap(period -> period.seal().stream()))
+                    .as("a period that would have fewer honest holders than a new seal has")
+                    .anyMatch(seal -> Period.seated(seal.holders(), roster) - Roster.tolerated(roster.size() + 1)
+                            < Roster.supermajority(seal.claim().shards())
+                                    - Roster.tolerated(seal.claim().shards()));
             settle();
             verdict = vote(new Change.Admit(candidate));
         }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.history;
 
+import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.lines.LineGroup;
 import coop.tidewater.ledger.state.NotHeldException;
@@ -77,14 +78,23 @@ public final class BorrowedCopy implements WholeCopy {
                 .thenAccept(page -> pages.put(number, page));
     }
 
-    /** No bytes if the copy lacks it. */
-    public static byte[] lend(WholeCopy own, ShardQuestion.Uncoded question) {
+    /** From the stripes that this seat keeps whole, or else from its ledger. No bytes if it has neither. */
+    public static byte[] lend(Stripes stripes, ShardQuestion.Uncoded question) {
+        var sealed = new SealedHistory(stripes.alone(), _ -> {});
+        byte[] lent = lend(question, height -> sealed.blocks(height, 0).getFirst(), sealed::page);
+        WholeCopy own =
+                stripes.state().wholeCopy(ArchiveSource.NONE, stripes.shelf().store(), () -> {});
+        return lent.length > 0 ? lent : lend(question, own::block, page -> own.page(page, _ -> true));
+    }
+
+    private static byte[] lend(
+            ShardQuestion.Uncoded question, LongFunction<Block> blocks, LongFunction<WholePage> pages) {
         try {
             if (!question.isBlock()) {
-                return own.page(question.number(), _ -> true).bytes();
+                return pages.apply(question.number()).bytes();
             }
             var out = new Encoder();
-            own.block(question.number()).encode(out);
+            blocks.apply(question.number()).encode(out);
             return out.toBytes();
         } catch (NotHeldException | ArchivedException _) {
             return new byte[0];

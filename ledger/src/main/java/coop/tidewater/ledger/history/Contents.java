@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.history;
 
+import coop.tidewater.ledger.shards.Stripe;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
@@ -31,6 +32,11 @@ public record Contents(long period, Period.Span span, List<Section> sections, Ra
         return sections.stream()
                 .flatMap(section -> IntStream.range(0, section.parts()).mapToObj(section::nameOf))
                 .toList();
+    }
+
+    public Stream<Stripe> stripes() {
+        return sections.stream()
+                .flatMap(section -> IntStream.range(0, section.roots().size()).mapToObj(section::stripe));
     }
 
     /** It hashes all of it. */

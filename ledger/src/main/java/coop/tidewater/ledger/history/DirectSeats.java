@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
- * Seats that answer at once, with no network between them, for simulations and tests. They are asked in order.
+ * Seats that answer at once, with no network between them. They are asked in order.
  *
  * @param answers empty from a seat that is away
  */

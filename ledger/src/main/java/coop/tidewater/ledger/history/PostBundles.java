@@ -88,8 +88,11 @@ public final class PostBundles {
         return new BlockBundles.Extent(starts[bundle], (int) (starts[bundle + 1] - starts[bundle]));
     }
 
-    BlockBundles.Extent page(long page) {
-        return bundleOf(page * Post.PER_PAGE).through(bundleOf((page + 1) * Post.PER_PAGE - 1));
+    /** Of the bundles that have any of those bytes. */
+    LongStream firstPostsBetween(long start, long end) {
+        return IntStream.range(0, starts.length - 1)
+                .filter(bundle -> starts[bundle] < end && start < starts[bundle + 1])
+                .mapToLong(bundle -> firstPost + (long) bundle * POSTS);
     }
 
     static WholePage page(long page, byte[] bundles) {

@@ -20,6 +20,7 @@ import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -177,14 +178,41 @@ public final class SealedHistory implements HistoryCopy {
     @Override
     public PostExcerpt post(long number) {
         Opened period = open(periods().withPage(number / Post.PER_PAGE));
-        byte[] bundle = await(read(period, Section.Kind.POSTS, period.posts.bundleOf(number)));
+        byte[] bundle = bundles(period, number, number);
         return PostBundles.Bundle.decode(new Decoder(bundle), number).excerpt(number);
     }
 
     @Override
     public WholePage page(long number) {
         Opened period = open(periods().withPage(number));
-        return PostBundles.page(number, await(read(period, Section.Kind.POSTS, period.posts.page(number))));
+        return PostBundles.page(number, bundles(period, number * Post.PER_PAGE, (number + 1) * Post.PER_PAGE - 1));
+    }
+
+    /** Both posts are on one page. */
+    private byte[] bundles(Opened period, long firstPost, long lastPost) {
+        try {
+            return await(read(
+                    period,
+                    Section.Kind.POSTS,
+                    period.posts.bundleOf(firstPost).through(period.posts.bundleOf(lastPost))));
+        } catch (ArchivedException lacking) {
+            if (!periods()
+                    .get(period.contents.period())
+                    .isDoubtedIn(stripes.state().lineage().newest().roster())) {
+                throw lacking;
+            }
+        }
+        if (firstPost == lastPost) {
+            Hash root = stripes.state()
+                    .wholeCopy(before(ArchiveSource.NONE), stripes.shelf().store(), () -> {})
+                    .pageRoot(firstPost / Post.PER_PAGE);
+            return await(new Salvage(stripes, period.contents).bundleOf(firstPost, root));
+        }
+        var out = new Encoder();
+        for (long post = firstPost; post <= lastPost; post += PostBundles.POSTS) {
+            out.raw(bundles(period, post, post));
+        }
+        return out.toBytes();
     }
 
     @Override

@@ -34,6 +34,15 @@ public interface SealingView {
      */
     boolean keepWhole(BitSet periods, Reach released);
 
+    /** The last skipped block whose lines the ledger is asking its peers about, or 0. */
+    long awaitedLinesHeight();
+
+    /** The operator's limit on whole copies of released history. */
+    long maxHistoryBytes();
+
+    /** Whether the ledger has its whole copy of that period. It reads little of it. */
+    boolean hasWhole(Period.Span span);
+
     /** @param archives for what is released and not on this disk. The store is for drafts, and it rests before each read */
     WholeCopy wholeCopy(ArchiveSource archives, ListableStore store, Runnable rest);
 }

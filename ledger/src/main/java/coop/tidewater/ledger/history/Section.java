@@ -71,16 +71,19 @@ public record Section(Kind kind, ShardPlacement placement, long bytes, List<Hash
         return Math.floorMod(place + period + stripe, placement.shards());
     }
 
+    public IntStream stripesWith(BlockBundles.Extent extent) {
+        return IntStream.rangeClosed((int) (extent.start() / startOf(1)), (int) ((extent.end() - 1) / startOf(1)));
+    }
+
     /** The stripes in which that place's shard has some of those bytes, or is parity of them. */
     public IntStream stripesTellingOf(BlockBundles.Extent extent, int place, long period) {
-        return IntStream.rangeClosed((int) (extent.start() / startOf(1)), (int) ((extent.end() - 1) / startOf(1)))
-                .filter(stripe -> {
-                    StripeLayout layout = stripe(stripe).layout();
-                    int shard = shardAt(place, period, stripe);
-                    long start = startOf(stripe) + (long) shard * layout.shardBytes();
-                    return shard >= layout.dataShards()
-                            || (start < extent.end() && extent.start() < start + layout.shardBytes());
-                });
+        return stripesWith(extent).filter(stripe -> {
+            StripeLayout layout = stripe(stripe).layout();
+            int shard = shardAt(place, period, stripe);
+            long start = startOf(stripe) + (long) shard * layout.shardBytes();
+            return shard >= layout.dataShards()
+                    || (start < extent.end() && extent.start() < start + layout.shardBytes());
+        });
     }
 
     static Section decode(Kind kind, ShardPlacement placement, Decoder in) {

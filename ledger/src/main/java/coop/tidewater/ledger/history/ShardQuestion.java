@@ -39,9 +39,12 @@ public sealed interface ShardQuestion {
     /** A block, or else a page of posts, from the seat's whole copy. It is for when the shards are gone. */
     record Uncoded(long period, boolean isBlock, long number) implements ShardQuestion {}
 
+    /** The seat's {@link Salvage} of a page. */
+    record Salvaged(long period, Hash digest, long page) implements ShardQuestion {}
+
     /** Such questions have a lane of their own, so that they hold up no member's read. */
     default boolean isCostly() {
-        return this instanceof Rebuilt || this instanceof Uncoded;
+        return this instanceof Rebuilt || this instanceof Uncoded || this instanceof Salvaged;
     }
 
     static ShardQuestion decode(Decoder in) {
@@ -61,6 +64,7 @@ public sealed interface ShardQuestion {
             case 3 ->
                 new Rebuilt(
                         period, hash, in.choice(Section.Kind.values()), in.varint(most), in.varint(Roster.MAX_SEATS));
+            case 5 -> new Salvaged(period, hash, in.varint());
             default -> throw new MalformedException("there is no question of kind " + kind + " about shards");
         };
     }
@@ -72,6 +76,7 @@ public sealed interface ShardQuestion {
                 out.varint(asked.shard).varint(asked.rows);
             }
             case ContentsOf asked -> begin(1, asked.digest, out);
+            case Salvaged asked -> begin(5, asked.digest, out).varint(asked.page);
             case Uncoded asked ->
                 out.octet(4).varint(period()).flag(asked.isBlock).varint(asked.number);
             case SignaturesOf asked ->

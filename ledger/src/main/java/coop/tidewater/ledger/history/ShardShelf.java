@@ -4,7 +4,10 @@ import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.archive.ListableStore;
 import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.ledger.shards.Cell;
+import coop.tidewater.ledger.shards.Shard;
+import coop.tidewater.ledger.shards.Stripe;
 import coop.tidewater.ledger.shards.StripeLayout;
+import coop.tidewater.ledger.shards.StripeReader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.proof.UnprovedException;
@@ -24,6 +27,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A seat's shards, in a store of their own, which outlasts a ledger that is set aside. An edition is some parts and a <em>head</em>, which is
@@ -34,6 +38,7 @@ public final class ShardShelf {
 
     private static final Pattern HEAD = Pattern.compile("\\d+/(\\d{1,18})-head-(\\p{XDigit}{64})");
     private static final Pattern PART = Pattern.compile("\\d+/(\\d{1,18})-part-(\\p{XDigit}{64})");
+    private static final String WHOLE = "whole";
     private static final int CACHED_HEADS = 64;
 
     /** When an edition was opened or sealed: the first epoch since the last rescue, and the height. */
@@ -182,6 +187,54 @@ public final class ShardShelf {
         store.delete(nameOf(period, "spare", part));
     }
 
+    /** Keeps all data shards of a stripe, so that this seat can read it alone. */
+    public void putWhole(long period, Stripe stripe, StripeReader all) {
+        StripeLayout layout = stripe.layout();
+        var out = new Encoder(layout.dataShards() * layout.storedBytes());
+        all.rebuild(IntStream.range(0, layout.dataShards()).boxed().toList())
+                .forEach(shard -> out.raw(shard.bytes(layout)));
+        put(nameOf(period, WHOLE, stripe.root()), out.toBytes());
+    }
+
+    /** Reads it back. */
+    public boolean hasWhole(long period, Stripe stripe) {
+        return IntStream.range(0, stripe.layout().dataShards())
+                .allMatch(index -> ofWhole(period, stripe, index).isPresent());
+    }
+
+    /** A data shard of a stripe that is kept whole. */
+    Optional<Shard> ofWhole(long period, Stripe stripe, int index) {
+        int length = stripe.layout().storedBytes();
+        return readableRange(nameOf(period, WHOLE, stripe.root()), index * length, length)
+                .flatMap(bytes -> stripe.shardIn(bytes, 0, index));
+    }
+
+    public void dropWhole(long period, Stripe stripe) {
+        store.delete(nameOf(period, WHOLE, stripe.root()));
+    }
+
+    /** Drops at most so many whole stripes of that period's folder, and says whether none is left. */
+    public boolean dropWholeNear(long period, int most) {
+        List<String> names = store.namesIn(folderOf(period)).stream()
+                .filter(name -> name.contains(WHOLE))
+                .toList();
+        names.stream().limit(most).forEach(store::delete);
+        return names.size() <= most;
+    }
+
+    /** No bytes if it is missing, and empty if it cannot be read. */
+    Optional<byte[]> salvage(ShardQuestion.Salvaged page) {
+        return readableRange(nameOf(page), 0, Integer.MAX_VALUE);
+    }
+
+    void putSalvage(ShardQuestion.Salvaged page, byte[] bytes) {
+        put(nameOf(page), bytes);
+    }
+
+    private static String nameOf(ShardQuestion.Salvaged page) {
+        return nameOf(page.period(), "salvage-" + page.page(), page.digest());
+    }
+
     private void put(String name, byte[] bytes) {
         if (!holds(name, bytes)) {
             store.put(name, bytes);
@@ -216,6 +269,7 @@ public final class ShardShelf {
                                 .toList())
                         .map(some ->
                                 BlockSignatures.encodeAll(some, new Encoder()).toBytes());
+            case ShardQuestion.Salvaged asked -> salvage(asked);
             case ShardQuestion.Rebuilt _, ShardQuestion.Uncoded _ -> Optional.empty();
         };
         return answer.orElse(new byte[0]);
@@ -238,11 +292,18 @@ public final class ShardShelf {
     public void keepOnly(long period, Collection<Contents> editions) {
         var kept = new HashSet<String>();
         editions.forEach(contents -> {
-            kept.add(nameOf(period, "head", Hash.of(contents.bytes())));
+            Hash digest = Hash.of(contents.bytes());
+            kept.add(nameOf(period, "head", digest));
+            LongStream.range(
+                            contents.span().after().pages(),
+                            contents.span().through().pages())
+                    .forEach(page -> kept.add(nameOf(new ShardQuestion.Salvaged(period, digest, page))));
             for (Hash part : contents.parts()) {
                 kept.add(nameOf(period, "part", part));
                 kept.add(nameOf(period, "spare", part));
             }
+            contents.sections()
+                    .forEach(section -> section.roots().forEach(root -> kept.add(nameOf(period, WHOLE, root))));
         });
         for (String name : store.namesIn(folderOf(period))) {
             if (name.startsWith(folderOf(period) + "/" + period + "-") && !kept.contains(name)) {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Reads an edition from the seats, this one among them. All that it gives is checked against the digest, or against the lineage.
@@ -26,6 +27,11 @@ import java.util.stream.Collectors;
  */
 public record Stripes(
         int self, ShardShelf shelf, Seats seats, Seats.Urgency urgency, SealingView state, Predicate<Block> certifies) {
+    /** It asks nobody. */
+    public Stripes alone() {
+        return new Stripes(self, shelf, new DirectSeats((_, _) -> Optional.empty()), urgency, state, certifies);
+    }
+
     public int placeIn(ShardPlacement placement) {
         return state.ownersOf(placement).indexOf(self);
     }
@@ -75,6 +81,15 @@ public record Stripes(
             shelf.cells(question.of(owners.indexOf(self))).forEach(reader::take);
             owners.set(owners.indexOf(self), ShardPlacement.VACANT);
         }
+        reader.needs().stream()
+                .flatMap(need -> need.holders().stream())
+                .distinct()
+                .map(index -> shelf.ofWhole(period, question.stripe(), index))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .forEach(shard -> IntStream.range(0, question.stripe().layout().rows())
+                        .mapToObj(shard::cell)
+                        .forEach(reader::take));
         return reader.needs().isEmpty()
                 ? CompletableFuture.completedFuture(reader)
                 : seats.gather(reader, question, owners, urgency);

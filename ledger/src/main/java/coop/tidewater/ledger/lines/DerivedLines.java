@@ -2,6 +2,7 @@ package coop.tidewater.ledger.lines;
 
 import coop.tidewater.ledger.archive.ListableStore;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,11 +12,22 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
- * Makes lines that no node has any more from the blocks, forward from the genesis, so that no archive's lines need be believed. All that
- * it keeps in its store only saves time.
+ * Makes lines that no node has any more from the blocks, so that no archive's lines need be believed. All that it keeps in its store only
+ * saves time.
+ *
+ * @param afterAGap without it, the chains are followed from the genesis
  */
-public record DerivedLines(ListableStore store, LongFunction<Block> blocks) {
+public record DerivedLines(ListableStore store, LongFunction<Block> blocks, Optional<ProvedChains> afterAGap) {
+    public interface ProvedChains {
+        /** The account's chain as it was at that position. */
+        LineChain at(long account, long position);
+    }
+
     private static final String CHAINS = "import/chains";
+
+    /** These tables lack the accounts that have had no line since the gap. */
+    private static final String CHAINS_AFTER_A_GAP = "import/later";
+
     private static final String DRAFTS = "import/lines";
     private static final int POSITIONS_PER_DRAFT = 1 << 18;
 
@@ -28,7 +40,7 @@ public record DerivedLines(ListableStore store, LongFunction<Block> blocks) {
                 var ofBlocks = new ArrayList<SortedGroups>();
                 for (long positions = 0; positions < POSITIONS_PER_DRAFT && next <= height; next++) {
                     Block block = blocks.apply(next);
-                    ofBlocks.add(chains.write(BlockLines.of(block)));
+                    ofBlocks.add(linesOf(block, chains));
                     positions += block.header().actionCount();
                 }
                 drafts.add(new CanonicalLines.Source(draft(DRAFTS + "/" + drafts.size(), ofBlocks)));
@@ -40,8 +52,26 @@ public record DerivedLines(ListableStore store, LongFunction<Block> blocks) {
         }
     }
 
+    private SortedGroups linesOf(Block block, ChainTable chains) {
+        BlockLines lines = BlockLines.of(block);
+        long position = block.header().firstPosition() - 1;
+        afterAGap.ifPresent(proved -> lines.accounts()
+                .filter(account -> chains.get(account).chain().isEmpty())
+                .forEach(account -> chains.change(account, row -> row.with(proved.at(account, position)))));
+        return chains.write(lines);
+    }
+
+    /** Whether it has got up to that height after a gap, so that the way from the genesis need not be tried again. */
+    public static boolean isAfterAGap(ListableStore store, long height) {
+        return store.namesIn(CHAINS_AFTER_A_GAP).stream().anyMatch(name -> heightOf(name) == height);
+    }
+
+    private String folder() {
+        return afterAGap.isPresent() ? CHAINS_AFTER_A_GAP : CHAINS;
+    }
+
     public static void clear(ListableStore store) {
-        Stream.of(CHAINS, DRAFTS)
+        Stream.of(CHAINS, CHAINS_AFTER_A_GAP, DRAFTS)
                 .flatMap(folder -> store.namesIn(folder).stream())
                 .forEach(store::delete);
     }
@@ -63,6 +93,9 @@ public record DerivedLines(ListableStore store, LongFunction<Block> blocks) {
     }
 
     private ChainTable chainsAt(long height) {
+        if (afterAGap.isPresent()) {
+            return ChainTable.load(store, folder() + "/" + height).orElseGet(ChainTable::new);
+        }
         long saved = store.namesIn(CHAINS).stream()
                 .mapToLong(DerivedLines::heightOf)
                 .filter(at -> at <= height)
@@ -78,8 +111,8 @@ public record DerivedLines(ListableStore store, LongFunction<Block> blocks) {
 
     /** Those at its beginning stay too, in case the same lines are wanted again. */
     private void save(ChainTable chains, long afterHeight, long height) {
-        chains.save(store, CHAINS + "/" + height);
-        store.namesIn(CHAINS).stream()
+        chains.save(store, folder() + "/" + height);
+        store.namesIn(folder()).stream()
                 .filter(name -> heightOf(name) < afterHeight)
                 .forEach(store::delete);
     }

@@ -32,6 +32,11 @@ public final class CertifiedPosts {
         return postReader.rootOf(lookUp(page), archives);
     }
 
+    /** Whether the disk is known to have that page, with its texts. */
+    public boolean holdsAllOf(long page) {
+        return lookUp(page).holding() == PageLookup.Holding.ALL;
+    }
+
     public Erasures erasuresOf(long post) {
         long record = Erasures.numberFor(post);
         return withErasures(() -> record, group -> group.get(record));

@@ -104,7 +104,6 @@ class RescuedArchiveTest extends WithAnArchive {
                     .as("the first request is not refused")
                     .isEqualTo(200);
         }
-        client = patientClientOf(after);
         assertThat(receiptAt(paid)).isEqualTo(paid);
         assertThat(new Segment((name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), 1)
                         .allBlocks())

@@ -107,19 +107,10 @@ abstract class WithAnArchive {
     }
 
     LedgerClient clientOf(ScriptedNode... nodes) {
-        return clientOf(Patience.STANDARD.givingUpAfter(Duration.ofSeconds(2)), nodes);
-    }
-
-    /** As shipped. A node reads archives on threads that give way to all others, and a first reading may then take seconds. */
-    LedgerClient patientClientOf(ScriptedNode... nodes) {
-        return clientOf(Patience.STANDARD, nodes);
-    }
-
-    private LedgerClient clientOf(Patience patience, ScriptedNode... nodes) {
         return closedAfterwards(new LedgerClient(
                 nodes[0].network,
                 Stream.of(nodes).map(each -> each.api.address()).toList(),
-                patience));
+                Patience.STANDARD.givingUpAfter(Duration.ofSeconds(2))));
     }
 
     <T extends AutoCloseable> T closedAfterwards(T resource) {

@@ -190,6 +190,7 @@ final class Specimens {
                                 1, NETWORK, 0, new Stripe(StripeLayout.forSeats(4, 1), NETWORK), 1, 1)),
                         new Message.AskHistory(new ShardQuestion.ContentsOf(1, NETWORK)),
                         new Message.AskHistory(new ShardQuestion.Uncoded(1, true, 2)),
+                        new Message.AskHistory(new ShardQuestion.Salvaged(1, Hash.ZERO, 2)),
                         new Message.AskHistory(new ShardQuestion.SignaturesOf(1, NETWORK, 2, 3)),
                         new Message.AskHistory(new ShardQuestion.Rebuilt(1, NETWORK, Section.Kind.LINES, 2, 3)),
                         new Message.AskEpochs(0),

@@ -1,5 +1,8 @@
 package coop.tidewater.replica.history;
 
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.STRETCH_PATIENCE_MILLIS;
+
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.history.BorrowedCopy;
 import coop.tidewater.ledger.history.Contents;
@@ -33,10 +36,15 @@ import java.util.stream.LongStream;
 final class EditionMaker {
     private static final int BYTES_FETCHED_AT_ONCE = 4 << 20;
 
+    /** By then the ledger has asked for those lines a block at a time, too. */
+    private static final int LINES_PATIENCE_MILLIS = STRETCH_PATIENCE_MILLIS + STALL_MILLIS;
+
     private final Stripes stripes;
     private final Mender mender;
     private final HistoryEffects effects;
     private CompletableFuture<?> borrowed = CompletableFuture.completedFuture(true);
+    private long awaitedLinesHeight;
+    private long awaitedLinesMillis;
 
     EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
         this.stripes = stripes;
@@ -44,16 +52,36 @@ final class EditionMaker {
         this.effects = effects;
     }
 
+    /** Says whether it has just begun to {@linkplain #derivesLines derive lines}. */
+    boolean tick() {
+        boolean derivedLines = derivesLines();
+        long height = stripes.state().awaitedLinesHeight();
+        awaitedLinesMillis =
+                height > 0 && height == awaitedLinesHeight ? awaitedLinesMillis + Reconciler.TICK_MILLIS : 0;
+        awaitedLinesHeight = height;
+        return derivesLines() && !derivedLines;
+    }
+
+    /** If no peer gives the lines that a snapshot skipped, they are made from the blocks. Their seal then releases them, which ends the wait. */
+    boolean derivesLines() {
+        return awaitedLinesMillis > LINES_PATIENCE_MILLIS;
+    }
+
     /** From the whole copy. */
     CompletableFuture<Holding> first(long number, Period.Span span, Period.Edition edition, boolean mayImport) {
         SealingView state = stripes.state();
-        boolean isImport = mayImport && span.beginsWithin(state.released());
+        boolean isReleased = span.beginsWithin(state.released());
+        boolean isImport = mayImport && (isReleased || (span.hasLines() && derivesLines()));
+        long awaited = awaitedLinesHeight;
         // An import can take hours, and once the others have sealed it, its shards are had far sooner from them.
         Runnable rest = !isImport
                 ? effects::rest
                 : () -> {
                     effects.rest();
                     stillOpen(number, edition);
+                    if (!isReleased && state.awaitedLinesHeight() != awaited) {
+                        throw new NotHeldException("lines that a peer has begun to give");
+                    }
                 };
         WholeCopy whole = state.wholeCopy(
                 isImport ? effects.archives() : ArchiveSource.NONE,

@@ -12,6 +12,7 @@ import java.util.SortedMap;
  * @param unimported those of the unsealed periods that still rest on version 1's archives
  * @param lacking sealed periods of which it does not have its shards
  * @param lost those of them of which too few shards are left, though every seat answers
+ * @param uncopied released periods that it is to have whole, and has yet to look at or to fetch
  * @param failingSeats do not give cells that they have said that they hold
  * @param periodsByMargin by how many more holders could be lost
  */
@@ -21,10 +22,11 @@ public record HistoryHealth(
         long unimported,
         long lacking,
         long lost,
+        long uncopied,
         Set<Integer> failingSeats,
         SortedMap<Integer, Long> periodsByMargin) {
     public static final HistoryHealth UNKNOWN = new HistoryHealth(
-            Optional.of("a look at its shards of history"), 0, 0, 0, 0, Set.of(), Collections.emptySortedMap());
+            Optional.of("a look at its shards of history"), 0, 0, 0, 0, 0, Set.of(), Collections.emptySortedMap());
 
     /** Whether the seat has looked at every period. */
     public boolean isKnown() {

@@ -99,6 +99,10 @@ final class PeriodTask {
         return done.isEmpty() && clock.nowMillis() >= retryMillis;
     }
 
+    void endPause() {
+        retryMillis = 0;
+    }
+
     /** A change of roster may have given this seat a place, or its disk may have been replaced. Then its claim is not to be made. */
     void forgetIfOutdated() {
         if (done.filter(held -> held.place() != tools.stripes.placeIn(held.placement())

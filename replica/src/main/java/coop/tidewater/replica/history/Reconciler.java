@@ -2,7 +2,6 @@ package coop.tidewater.replica.history;
 
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
-import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.history.BorrowedCopy;
 import coop.tidewater.ledger.history.SealingView;
 import coop.tidewater.ledger.history.Seats;
@@ -56,6 +55,7 @@ public final class Reconciler {
     private final ShelfSurvey survey;
     private final EditionSweeper sweeper;
     private final RemainsEraser remains;
+    private final Copier copier;
     private final SortedMap<Long, PeriodTask> tasks = new TreeMap<>();
 
     /** A period of which a peer has asked for cells in vain. Any thread may set it. */
@@ -87,6 +87,7 @@ public final class Reconciler {
         this.survey = new ShelfSurvey(self, shelf);
         this.sweeper = new EditionSweeper(state, shelf, clock);
         this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
+        this.copier = new Copier(stripes, clock);
         var mender = new Mender(stripes, effects, remains, survey, random);
         this.tools = new PeriodTask.Tools(
                 stripes, mender, new EditionMaker(stripes, mender, effects), survey, effects, clock);
@@ -141,6 +142,9 @@ public final class Reconciler {
         survey.goOn(periods, state.certified(), state.lineage().newest().roster(), failing);
         periods.sealing().open().forEach(this::taskFor);
         survey.unsettled().takeWhile(_ -> tasks.size() < MAX_TASKS).forEach(this::taskFor);
+        if (tools.maker().tick()) {
+            tasks.values().forEach(PeriodTask::endPause);
+        }
         scrubIfDue(periods);
         remains.tick(number -> !tasks.containsKey(number) || !taskFor(number).isBusy());
         var inTurn = new LinkedHashSet<>(new TreeSet<>(periods.sealing().open()));
@@ -162,7 +166,12 @@ public final class Reconciler {
             effects.note(
                     HistoryEffects.Happening.PRUNING_HELD_BACK, survey.atRisk().nextSetBit(0), "");
         }
-        return survey.health(failing);
+        if (survey.awaited().isPresent()) {
+            copier.checkAllAgain();
+        } else if (!isFillingIn && !putsOffCoding) {
+            copier.tick(periods);
+        }
+        return survey.health(failing, copier.uncopied(periods));
     }
 
     private PeriodTask taskFor(long number) {
@@ -185,6 +194,7 @@ public final class Reconciler {
                 .ifPresent(seal -> shelf.head(next, seal.digest())
                         .ifPresent(head -> audit.sample(head.contents(), seal.holders())));
         if (sealing.imports().next() == sealing.imports().end()
+                && !tools.maker().derivesLines()
                 && sealing.open().stream()
                         .map(periods::get)
                         .noneMatch(period ->
@@ -215,6 +225,7 @@ public final class Reconciler {
         if (task.sayUntilSettled(period)
                 && sweeper.dropOtherEditions(number, period.seal().orElseThrow())) {
             survey.settled(number);
+            copier.checkAgain(number);
             tasks.remove(number);
         }
     }
@@ -230,9 +241,7 @@ public final class Reconciler {
     /** Any thread may ask, and may wait for the disk. A shard that is to be rebuilt goes to {@link #rebuild}. */
     public byte[] answerFromShelf(ShardQuestion question) {
         if (question instanceof ShardQuestion.Uncoded asked) {
-            return lends(asked)
-                    ? BorrowedCopy.lend(state.wholeCopy(ArchiveSource.NONE, shelf.store(), () -> {}), asked)
-                    : new byte[0];
+            return lends(asked) ? BorrowedCopy.lend(tools.stripes(), asked) : new byte[0];
         }
         byte[] answer = shelf.answer(question);
         if (answer.length == 0) {

@@ -1,13 +1,16 @@
 package coop.tidewater.replica.history;
 
+import coop.tidewater.ledger.history.BlockBundles;
 import coop.tidewater.ledger.history.Contents;
 import coop.tidewater.ledger.history.PostBundles;
+import coop.tidewater.ledger.history.Salvage;
 import coop.tidewater.ledger.history.SealingView;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.history.Stripes;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Period;
+import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.replica.host.Clock;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,12 +22,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Takes erased texts out of what is left of a lost period, which no new edition can replace. It zeroes this seat's shard of a stripe if that
- * has such a text, or is parity of one. All else stays, to be read or to be joined with a backup.
+ * has such a text, or is parity of one. The other posts in it go to the {@link Salvage} first. All else stays, to be read or to be joined
+ * with a backup.
  */
 final class RemainsEraser {
     /** A doubted period counts as lost once it could not be read for an hour, though the ledger moved on between all tries. */
@@ -36,6 +41,10 @@ final class RemainsEraser {
     private static final class Watch {
         final long sealedHeight;
         Optional<Contents> contents = Optional.empty();
+
+        /** The erased posts around which it has salvaged. */
+        Ranges erased = Ranges.NONE;
+
         int failures;
         long probedHeight;
         long probeMillis;
@@ -103,14 +112,29 @@ final class RemainsEraser {
                     watch.contents = Optional.of(contents);
                     return read(contents, survey.isLost(number));
                 })
-                .whenComplete((_, failure) -> {
-                    watch.failures = failure == null ? 0 : watch.failures + 1;
-                    if (watch.failures >= PROBES_UNTIL_LOST) {
-                        due.add(number);
-                    } else {
+                .handle((_, failure) -> failure == null ? 0 : watch.failures + 1)
+                .thenCompose(failures -> {
+                    watch.failures = failures;
+                    if (failures < PROBES_UNTIL_LOST) {
                         watch.contents = Optional.empty();
+                        return CompletableFuture.completedFuture(false);
                     }
+                    watch.erased = Ranges.of(state.erasedIn(period.span()));
+                    return salvage(watch).thenApply(_ -> due.add(number));
                 });
+    }
+
+    /** Again at every probe, since a seat that was away may have come back. */
+    private CompletableFuture<?> salvage(Watch watch) {
+        CompletableFuture<?> steps = CompletableFuture.completedFuture(true);
+        if (watch.contents.isPresent()) {
+            var salvage = new Salvage(stripes, watch.contents.get());
+            for (int stripe :
+                    stripesWith(watch.erased, watch.contents.get()).stream().toArray()) {
+                steps = steps.thenCompose(_ -> salvage.takeFrom(stripe));
+            }
+        }
+        return steps;
     }
 
     /** Up to the first stripe that fails. Lost disks cost all stripes of a section alike, so its last one is a fair sample. */
@@ -145,12 +169,15 @@ final class RemainsEraser {
         if (!sweeper.awaitsAHeadOf(number)) {
             shelf.keepOnly(number, editions.values());
         }
-        editions.values().forEach(this::erase);
+        editions.values().forEach(edition -> erase(watch.erased, edition));
     }
 
-    private void erase(Contents edition) {
+    private void erase(Ranges erased, Contents edition) {
+        new Salvage(stripes, edition).blank();
         Section posts = edition.section(Section.Kind.POSTS);
-        BitSet tainted = stripesWithErasedTexts(edition);
+        stripesWith(erased, edition).stream()
+                .forEach(stripe -> shelf.dropWhole(edition.period(), posts.stripe(stripe)));
+        BitSet tainted = stripesTellingOf(erased, edition);
         for (int part = 0; part < posts.parts(); part++) {
             int[] ofPart = posts.stripesOf(part).filter(tainted::get).toArray();
             if (ofPart.length == 0) {
@@ -189,20 +216,30 @@ final class RemainsEraser {
                         .orElseThrow()
                         .digest()
                         .equals(digest))
-                .map(_ -> stripesWithErasedTexts(edition))
+                .map(_ -> stripesTellingOf(Ranges.of(state.erasedIn(edition.span())), edition))
                 .orElseGet(BitSet::new);
     }
 
-    /** Those in which this seat's shard tells anything of such a text. */
-    private BitSet stripesWithErasedTexts(Contents edition) {
-        Section posts = edition.section(Section.Kind.POSTS);
+    /** Those in which this seat's shard tells anything of these texts. */
+    private BitSet stripesTellingOf(Ranges erased, Contents edition) {
         int place = stripes.placeIn(edition.placement());
+        return stripesOf(
+                erased,
+                edition,
+                bundle -> edition.section(Section.Kind.POSTS).stripesTellingOf(bundle, place, edition.period()));
+    }
+
+    private static BitSet stripesWith(Ranges erased, Contents edition) {
+        return stripesOf(erased, edition, edition.section(Section.Kind.POSTS)::stripesWith);
+    }
+
+    private static BitSet stripesOf(
+            Ranges erased, Contents edition, Function<BlockBundles.Extent, IntStream> ofBundle) {
         var bundles = new PostBundles(edition);
-        var tainted = new BitSet();
-        state.erasedIn(edition.span())
+        var found = new BitSet();
+        erased.stream()
                 .filter(post -> !edition.blanked().contains(post))
-                .forEach(post -> posts.stripesTellingOf(bundles.bundleOf(post), place, edition.period())
-                        .forEach(tainted::set));
-        return tainted;
+                .forEach(post -> ofBundle.apply(bundles.bundleOf(post)).forEach(found::set));
+        return found;
     }
 }

@@ -226,22 +226,27 @@ final class ShelfSurvey {
         seen.set((int) period);
     }
 
-    HistoryHealth health(Set<Integer> failing) {
-        var byMargin = new TreeMap<Integer, Long>();
-        margins.values()
-                .forEach(folder -> folder.forEach((margin, periods) -> byMargin.merge(margin, periods, Long::sum)));
+    Optional<String> awaited() {
         var awaited = (BitSet) lacking.clone();
         awaited.and(owed);
         awaited.andNot(lost);
+        return knowsItsStore
+                ? Optional.of("its shards of " + awaited.cardinality() + " periods of history")
+                        .filter(_ -> !awaited.isEmpty())
+                : HistoryHealth.UNKNOWN.awaited();
+    }
+
+    HistoryHealth health(Set<Integer> failing, long uncopied) {
+        var byMargin = new TreeMap<Integer, Long>();
+        margins.values()
+                .forEach(folder -> folder.forEach((margin, periods) -> byMargin.merge(margin, periods, Long::sum)));
         return new HistoryHealth(
-                knowsItsStore
-                        ? Optional.of("its shards of " + awaited.cardinality() + " periods of history")
-                                .filter(_ -> !awaited.isEmpty())
-                        : HistoryHealth.UNKNOWN.awaited(),
+                awaited(),
                 count - byMargin.values().stream().mapToLong(Long::longValue).sum(),
                 unimported.cardinality(),
                 lacking.cardinality(),
                 lost.cardinality(),
+                uncopied,
                 failing,
                 byMargin);
     }

@@ -157,7 +157,12 @@ final class Computer implements Platform, Clock {
                 .map(ledger -> ledger.hasState()
                                 && federation
                                         .monitor()
-                                        .firstWithoutLines(ledger)
+                                        .firstLacking(
+                                                ledger,
+                                                ledger.governance()
+                                                        .archives()
+                                                        .released()
+                                                        .height())
                                         .isEmpty()
                         ? ledger.certified().header().height()
                         : -1)

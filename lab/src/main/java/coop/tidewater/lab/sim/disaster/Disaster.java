@@ -4,7 +4,12 @@ import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
 import coop.tidewater.lab.sim.disaster.Mishaps.Loss;
 import coop.tidewater.lab.sim.files.Volume;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.LedgerView;
+import coop.tidewater.ledger.history.ShardShelf;
+import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.protocol.crypto.SignatureMemo;
+import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
@@ -24,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * One seed's run of whole nodes, from their folders up, through faults beyond the bound. Any number of them crash and lose their disks, and
@@ -54,7 +60,7 @@ public final class Disaster {
     /** It held everything when all last served, and keeps its ledger, since no rescue can bring back what is on no disk. */
     private Computer keeper;
 
-    /** If it has only its shards of some blocks, everybody's shards are spared too. */
+    /** If it has lately skipped released blocks, and has only its shards of them so far, everybody's shards are spared too. */
     private boolean hasKeeperAWholeCopy = true;
 
     private boolean mayNeedARescue;
@@ -226,9 +232,10 @@ public final class Disaster {
     private void strike(List<Computer> struck, Supplier<Loss> losses, double chanceOfLateness) throws IOException {
         keeper.running()
                 .ifPresent(life -> hasKeeperAWholeCopy = federation
-                        .monitor()
-                        .firstLacking(life.node().ledger(), 0)
-                        .isEmpty());
+                                .monitor()
+                                .firstLacking(life.node().ledger(), 0)
+                                .isEmpty()
+                        || hasFetchedWhatItLacks(life.node().ledger()));
         var victims = new ArrayList<>(struck);
         Collections.shuffle(victims, random);
         boolean losesPower = random.nextBoolean();
@@ -249,6 +256,7 @@ public final class Disaster {
             Volume.Backup shards = victim.volume().backUp(victim.shardsFolder());
             mishaps.inflict(loss, victim);
             if (!hasKeeperAWholeCopy) {
+                story.count("shards_spared", "node " + victim);
                 victim.putShardsBack(shards);
             }
             if (loss.isForgetting()) {
@@ -260,7 +268,23 @@ public final class Disaster {
         }
     }
 
-    /** The keeper itself, unless it has taken a snapshot since it was chosen, and has yet to fill in what that skipped. */
+    private boolean hasFetchedWhatItLacks(Ledger ofTheKeeper) {
+        var shelf = new ShardShelf(new FolderStore(keeper.shardsFolder()));
+        var view = new LedgerView(ofTheKeeper);
+        return ofTheKeeper.hasState()
+                && LongStream.range(0, view.periods().sealing().settled()).allMatch(number -> {
+                    Period period = view.periods().get(number);
+                    return view.hasWhole(period.span())
+                            || period.seal()
+                                    .flatMap(seal -> shelf.head(number, seal.digest()))
+                                    .filter(head -> head.contents()
+                                            .stripes()
+                                            .allMatch(stripe -> shelf.hasWhole(number, stripe)))
+                                    .isPresent();
+                });
+    }
+
+    /** The keeper itself, unless it has taken a snapshot since it was chosen, and has yet to fetch the blocks that it skipped. */
     private Computer sourceForTheKeeper() {
         if (keeper.wholeHeight() >= 0) {
             return keeper;
@@ -337,7 +361,8 @@ public final class Disaster {
         return computer.status()
                 .filter(status -> status.isBack() && status.reason().isEmpty())
                 .flatMap(_ -> computer.running())
-                .filter(life -> life.node().historyHealth().lacking() == 0)
+                .map(life -> life.node().historyHealth())
+                .filter(history -> history.lacking() == 0 && history.uncopied() == 0)
                 .isPresent();
     }
 
