@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import org.jspecify.annotations.Nullable;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -43,6 +44,11 @@ public final class TreePages implements Records.Pages {
     private static final class Write {
         final Name name;
         final byte[] bytes;
+
+        /** The earlier write of the same version whose pin it has taken over, until it is certified. */
+        @Nullable Write displaced;
+
+        volatile boolean isUnpinned;
 
         Write(Name name, byte[] bytes) {
             this.name = name;
@@ -128,7 +134,7 @@ public final class TreePages implements Records.Pages {
     public void put(Owner owner, PageRef ref, byte[] bytes) {
         var write = new Write(new Name(keyOf(owner, ref.page()), ref.hash()), bytes);
         open.add(write);
-        pinned.put(write.name, write);
+        write.displaced = pinned.put(write.name, write);
     }
 
     @Override
@@ -141,14 +147,25 @@ public final class TreePages implements Records.Pages {
         open = new ArrayList<>();
     }
 
-    /** Its pages stay in memory, since an earlier block may have written the same versions. That is rare enough: it costs a forker its seat. */
     void undoNewest() {
-        uncertified.removeLast();
+        for (Write write : uncertified.removeLast().reversed()) {
+            Write earlier = write.displaced;
+            if (earlier == null) {
+                unpin(write);
+            } else {
+                pinned.put(write.name, earlier);
+                // In this order, since the disk's thread may be unpinning it just now.
+                if (earlier.isUnpinned) {
+                    unpin(earlier);
+                }
+            }
+        }
     }
 
     public void certifyOldest() {
         var replaced = new ArrayList<Write>();
         for (Write write : uncertified.remove()) {
+            write.displaced = null;
             Write older = unsaved.put(write.name.key, write);
             unsavedBytes += write.bytes.length;
             if (older != null) {
@@ -186,6 +203,7 @@ public final class TreePages implements Records.Pages {
     }
 
     private void unpin(Write write) {
+        write.isUnpinned = true;
         pinned.remove(write.name, write);
     }
 

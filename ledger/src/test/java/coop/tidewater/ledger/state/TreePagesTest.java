@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.Batch;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.store.MemoryStore;
@@ -43,6 +46,28 @@ class TreePagesTest {
 
         assertThat(pages.areAllInMemory()).isFalse();
         readAll(pages);
+    }
+
+    @Test
+    void anUndoneBlockLeavesOnlyThePagesThatAnEarlierOneWroteToo() {
+        var pages = new TreePages(new PageCache(0), new WriteBehind(new MemoryStore(), Runnable::run));
+        var shared = new PageRef(0, TreePage.hashOf(bytesOf(0)));
+        var undone = new PageRef(1, TreePage.hashOf(bytesOf(1)));
+        pages.put(OWNER, shared, bytesOf(0));
+        pages.seal();
+        pages.certifyOldest();
+        for (int times = 0; times < 2; times++) {
+            pages.put(OWNER, shared, bytesOf(0));
+            pages.put(OWNER, undone, bytesOf(1));
+        }
+        pages.seal();
+
+        pages.undoNewest();
+
+        assertThat(pages.get(OWNER, shared)).isEqualTo(bytesOf(0));
+        assertThatThrownBy(() -> pages.get(OWNER, undone)).isInstanceOf(StoreException.class);
+        pages.saveWith(new Batch()).run();
+        assertThatThrownBy(() -> pages.get(OWNER, shared)).isInstanceOf(StoreException.class);
     }
 
     private static void readAll(TreePages pages) {
