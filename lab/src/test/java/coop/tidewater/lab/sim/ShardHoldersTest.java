@@ -224,6 +224,32 @@ class ShardHoldersTest {
                 assertThat(peer.shards.get(name).orElseThrow()).as(name).isEqualTo(bytes));
     }
 
+    @Test
+    void aSeatWhoseDiskIsFullDropsAnErasedTextAndIsNotBack() {
+        ShardedNetwork network = withHistory(0);
+        ShardedNetwork.Peer peer = network.peers.get(0);
+        String bodies = new ShardShelf(peer.shards)
+                .headsOf(0)
+                .firstEntry()
+                .getValue()
+                .contents()
+                .section(Section.Kind.BODIES)
+                .nameOf(0)
+                .toString();
+        peer.shards.setFull(true);
+
+        network.erase(5);
+        network.run(60_000);
+
+        assertThat(network.isInTheClearOnAnyShard(5)).isFalse();
+        assertThat(peer.shards.names()).contains("0/0-part-" + bodies);
+        assertThat(peer.health.awaited()).isPresent();
+
+        peer.shards.setFull(false);
+        network.settle();
+        network.audit(List.of(0, 1)).run();
+    }
+
     /** The period's four places need all four holders, now that two of seven may lie. */
     @Test
     void anErasureDoesNotWaitForAFounderThatIsDownAfterTheRosterHasGrown() {

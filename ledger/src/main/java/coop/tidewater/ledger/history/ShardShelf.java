@@ -183,6 +183,11 @@ public final class ShardShelf {
         put(nameOf(period, "spare", part), bytes);
     }
 
+    public void dropPart(long period, Hash part) {
+        store.delete(nameOf(period, "part", part));
+        dropSpare(period, part);
+    }
+
     public void dropSpare(long period, Hash part) {
         store.delete(nameOf(period, "spare", part));
     }

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import org.jspecify.annotations.Nullable;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of the owners' trees. The disk has each as of the last checkpoint, and memory has every later version that the writer or a
@@ -46,7 +46,8 @@ public final class TreePages implements Records.Pages {
         final byte[] bytes;
 
         /** The earlier write of the same version whose pin it has taken over, until it is certified. */
-        @Nullable Write displaced;
+        @Nullable
+        Write displaced;
 
         volatile boolean isUnpinned;
 

@@ -1,12 +1,12 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.ledger.store.StoreException;
-import coop.tidewater.ledger.store.Batch;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.state.Owner;

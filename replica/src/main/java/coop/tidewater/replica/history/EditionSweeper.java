@@ -1,14 +1,17 @@
 package coop.tidewater.replica.history;
 
 import coop.tidewater.ledger.history.SealingView;
+import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.replica.host.Clock;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
 
@@ -51,20 +54,46 @@ final class EditionSweeper {
         if (awaitsAHeadOf(number)) {
             return false;
         }
-        Committee committee = state.lineage().newest();
         SortedMap<Hash, ShardShelf.Head> heads = shelf.headsOf(number);
         if (heads.containsKey(seal.digest())) {
             heads.entrySet()
-                    .removeIf(head -> !head.getKey().equals(seal.digest())
-                            && (head.getValue().stamp().height() < seal.height()
-                                    || (head.getValue().stamp().branch()
-                                                    < committee.branch().number()
-                                            && !seal.isOlderThanARescueOf(committee))));
+                    .removeIf(head -> !head.getKey().equals(seal.digest()) && isOutdated(head.getValue(), seal));
             shelf.keepOnly(
                     number,
                     heads.values().stream().map(ShardShelf.Head::contents).toList());
         }
         return true;
+    }
+
+    private boolean isOutdated(ShardShelf.Head head, Period.Seal seal) {
+        Committee committee = state.lineage().newest();
+        return head.stamp().height() < seal.height()
+                || (head.stamp().branch() < committee.branch().number() && !seal.isOlderThanARescueOf(committee));
+    }
+
+    /**
+     * It cannot get the sealed edition, as on a full disk. Nobody counts on its older ones, so their parts with erased texts need not wait
+     * for that. A doubted period is left to the {@link RemainsEraser}.
+     */
+    void dropErasedIfOutdated(long number, Period period) {
+        Period.Seal seal = period.seal().orElse(null);
+        if (seal == null
+                || period.isDoubtedIn(state.lineage().newest().roster())
+                || shelf.editionsNear(number).getOrDefault(number, Set.of()).contains(seal.digest())
+                || awaitsAHeadOf(number)) {
+            return;
+        }
+        Collection<ShardShelf.Head> heads = shelf.headsOf(number).values();
+        if (heads.stream().allMatch(head -> isOutdated(head, seal))) {
+            Ranges erased = Ranges.of(state.erasedIn(period.span()));
+            for (ShardShelf.Head head : heads) {
+                Section posts = head.contents().section(Section.Kind.POSTS);
+                RemainsEraser.stripesWith(erased, head.contents()).stream().forEach(stripe -> {
+                    shelf.dropPart(number, posts.nameOf(stripe / Section.STRIPES_PER_PART));
+                    shelf.dropWhole(number, posts.stripe(stripe));
+                });
+            }
+        }
     }
 
     /**

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
@@ -97,6 +98,10 @@ final class PeriodTask {
 
     boolean isDue() {
         return done.isEmpty() && clock.nowMillis() >= retryMillis;
+    }
+
+    boolean keepsFailing() {
+        return failures >= FAILURES_UNTIL_TOLD / 2;
     }
 
     void endPause() {
@@ -249,6 +254,9 @@ final class PeriodTask {
                             : HistoryEffects.Happening.FAILING,
                     number,
                     String.valueOf(cause.getMessage()));
+        }
+        if (keepsFailing() && cause instanceof UncheckedIOException) {
+            tools.survey.cannotStore(number);
         }
         hasLackedShards = cause instanceof ShardsLackingException;
         failuresInTouch += state.certified().height() > failedHeight ? 1 : 0;

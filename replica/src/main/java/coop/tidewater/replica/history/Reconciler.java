@@ -220,6 +220,9 @@ public final class Reconciler {
         task.forgetIfOutdated();
         task.followTheLead(period);
         if (task.isDue() && mayBegin(period)) {
+            if (task.keepsFailing()) {
+                sweeper.dropErasedIfOutdated(number, period);
+            }
             task.begin(period, () -> tasks.remove(number));
         }
         if (task.sayUntilSettled(period)

@@ -229,7 +229,7 @@ final class RemainsEraser {
                 bundle -> edition.section(Section.Kind.POSTS).stripesTellingOf(bundle, place, edition.period()));
     }
 
-    private static BitSet stripesWith(Ranges erased, Contents edition) {
+    static BitSet stripesWith(Ranges erased, Contents edition) {
         return stripesOf(erased, edition, edition.section(Section.Kind.POSTS)::stripesWith);
     }
 

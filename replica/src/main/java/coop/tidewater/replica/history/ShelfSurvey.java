@@ -43,6 +43,9 @@ final class ShelfSurvey {
     /** Those of which the ledger counts it as a holder, or that were sealed before it began. A slow seat is always a little behind with the others. */
     private final BitSet owed = new BitSet();
 
+    /** Their shards are awaited too: it is not slow, but its disk takes nothing. */
+    private final BitSet refused = new BitSet();
+
     /** Settled since it began, even if this seat has no place in them, or has to keep two editions. */
     private final BitSet seen = new BitSet();
 
@@ -206,6 +209,10 @@ final class ShelfSurvey {
         owed.set((int) period);
     }
 
+    void cannotStore(long period) {
+        refused.set((int) period);
+    }
+
     void lost(long period) {
         lost.set((int) period);
     }
@@ -213,6 +220,7 @@ final class ShelfSurvey {
     void holds(long period) {
         lacking.clear((int) period);
         lost.clear((int) period);
+        refused.clear((int) period);
     }
 
     /** Until it is looked at again. */
@@ -227,8 +235,9 @@ final class ShelfSurvey {
     }
 
     Optional<String> awaited() {
-        var awaited = (BitSet) lacking.clone();
-        awaited.and(owed);
+        var awaited = (BitSet) owed.clone();
+        awaited.or(refused);
+        awaited.and(lacking);
         awaited.andNot(lost);
         return knowsItsStore
                 ? Optional.of("its shards of " + awaited.cardinality() + " periods of history")
