@@ -14,6 +14,7 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateSummary;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one member or steward can make every node keep, with the shipped quotas and a lying node that orders it all. */
 class AbuseTest {
@@ -141,6 +143,19 @@ class AbuseTest {
 
         assertThat(ofLarge.governance().convictions()).hasSize(evidence.size());
         assertThat(ofLarge.blocks(1, 1).getFirst().body()).hasSizeLessThan(ArchiveReader.MAX_READ_BYTES / 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-86: a liar could have held it back (k-83)", withExceptions = AssertionError.class)
+    void aPostThatExpiresOnItsWayCountsAgainstAQuota() {
+        var post = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
+        order(
+                1000,
+                () -> town.unsigned(
+                        MEMBER, Town.keyOf(MEMBER).publicKey(), town.nextNumber(MEMBER), town.nowMillis() - 1, post));
+
+        assertThat(ledger.account(MEMBER).orElseThrow().usage().of(Quota.PERSONAL))
+                .isPositive();
     }
 
     /** Gives how many took a position. */

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CardsTest {
     private final Town town = new Town();
@@ -49,6 +50,19 @@ class CardsTest {
         assertThat(Stream.of(founded, paid, salts()).flatMap(List::stream)).doesNotHaveDuplicates();
         assertThat(founded.getFirst().high() ^ paid.getFirst().high())
                 .isNotEqualTo(founded.getLast().high() ^ paid.getLast().high());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-86: a card's proof has a hash of the rest (k-92)",
+            withExceptions = AssertionError.class)
+    void aCardDoesNotShowThatItsAccountWasPaid() {
+        byte[] before =
+                ledger.read(new Query.OfCard(2)).proof().leaves().getFirst().record();
+        town.perform(ledger, 1, new Operation.Transfer(2, 1));
+
+        assertThat(ledger.read(new Query.OfCard(2)).proof().leaves().getFirst().record())
+                .isEqualTo(before);
     }
 
     private List<Salt> salts() {

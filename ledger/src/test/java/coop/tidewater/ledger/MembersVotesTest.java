@@ -521,6 +521,15 @@ class MembersVotesTest {
                 .contains(ALREADY_VOTED);
     }
 
+    @Test
+    @ExpectedToFail(value = "bug-k-86: a poll needs its roll (k-95)", withExceptions = AssertionError.class)
+    void noOtherMemberKeepsARollFromBeingCleared() {
+        long roll = draw(3, 4);
+        perform(3, opening(roll, 2));
+
+        assertThat(clear(CHAIR, roll)).isEqualTo(DONE);
+    }
+
     private void handOver(Slate successors) {
         var handover = new Operation.Vote(TREASURY, new Motion.Appoint(successors.board()));
         List.of(1L, 2L).forEach(officer -> perform(officer, handover));

@@ -16,7 +16,11 @@ final class BlockRoom {
 
     /** A co-op may have only as much of a block as it leaves to the others, so that no few can fill it. */
     boolean fits(int count, int coop) {
-        return (coop < usedByCoop.length ? usedByCoop[coop] : 0) + count <= left - count;
+        return usedBy(coop) + count <= left - count;
+    }
+
+    int usedBy(int coop) {
+        return coop < usedByCoop.length ? usedByCoop[coop] : 0;
     }
 
     void use(int count, int coop) {

@@ -39,9 +39,10 @@ final class Wards {
         this.electorate = electorate;
     }
 
-    /** Whether the change may have to go through a list of wards, which takes much longer than its bytes suggest. */
-    boolean mayBeReadBy(long signer, Operation.OfAccess change) {
-        return hasWards(signer) || hasWards(change.ward(signer));
+    /** How many wards are on the lists that the change may have to go through, which takes much longer than its bytes suggest. */
+    int listedFor(long signer, Operation.OfAccess change) {
+        long ward = change.ward(signer);
+        return countOf(signer) + (ward == signer ? 0 : countOf(ward));
     }
 
     /** So far in this block. A list counts each time that it is gone through. */
@@ -159,8 +160,8 @@ final class Wards {
         }
     }
 
-    private boolean hasWards(long account) {
-        return accounts.get(account).filter(found -> !found.wards().isEmpty()).isPresent();
+    private int countOf(long account) {
+        return accounts.get(account).map(found -> found.wards().size()).orElse(0);
     }
 
     private List<Long> wardsOf(long guardian) {
