@@ -732,7 +732,7 @@ class RescuePlansTest {
 
         Hash network = NodeConfig.read(node(BEST).configFile()).readGenesis().hash();
         try (DataFolder data = DataFolder.open(node(BEST).data(), network, BEST)) {
-            assertThat(data.emptySetAside(Instant.MAX)).contains(aside);
+            assertThat(data.aside().emptySetAside(Instant.MAX)).contains(aside);
         }
         String advice = said.lines()
                 .filter(line -> line.contains("rescue given-up"))

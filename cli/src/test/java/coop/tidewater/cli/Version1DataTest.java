@@ -7,6 +7,7 @@ import coop.tidewater.cli.Version1Folder.Moment;
 import coop.tidewater.cli.doctor.MachineChecks;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.store.RocksFolder;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.V1Event;
@@ -387,7 +388,7 @@ class Version1DataTest {
 
     private static void put(Version1Folder old, String table, long key, byte[] value) throws RocksDBException {
         Path ledger = old.node(0).data().resolve("ledger");
-        List<String> names = RocksStore.familiesIn(ledger);
+        List<String> names = RocksFolder.familiesIn(ledger);
         var handles = new ArrayList<ColumnFamilyHandle>();
         var families = names.stream()
                 .map(name -> new ColumnFamilyDescriptor(name.getBytes(StandardCharsets.UTF_8)))
@@ -489,8 +490,10 @@ class Version1DataTest {
             Files.setLastModifiedTime(data.events(), FileTime.fromMillis(0));
             data.carryOver(old.genesis());
 
-            assertThat(data.emptySetAside(Instant.now().minusSeconds(3600))).isEmpty();
-            assertThat(data.emptySetAside(Instant.now().plusSeconds(3600))).containsExactly(data.version1Events());
+            assertThat(data.aside().emptySetAside(Instant.now().minusSeconds(3600)))
+                    .isEmpty();
+            assertThat(data.aside().emptySetAside(Instant.now().plusSeconds(3600)))
+                    .containsExactly(data.version1Events());
             assertThat(data.version1Events()).isEmptyDirectory();
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.RocksFolder;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.StoreException;
@@ -47,7 +48,7 @@ class UnexplainedDataTest {
     @Test
     void norATableThatItDoesNotKnow(@TempDir Path folder) throws RocksDBException {
         RocksStore.open(folder).close();
-        var families = RocksStore.familiesIn(folder).stream()
+        var families = RocksFolder.familiesIn(folder).stream()
                 .map(UnexplainedDataTest::family)
                 .toList();
         try (var newer = RocksDB.open(folder.toString(), families, new ArrayList<>())) {

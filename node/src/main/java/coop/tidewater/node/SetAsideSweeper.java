@@ -53,8 +53,9 @@ final class SetAsideSweeper implements AutoCloseable {
             return;
         }
         try {
-            for (Path folder : data.emptySetAside(
-                    Instant.ofEpochMilli(blockTimeMillis.getAsLong()).minus(KEPT))) {
+            for (Path folder : data.aside()
+                    .emptySetAside(
+                            Instant.ofEpochMilli(blockTimeMillis.getAsLong()).minus(KEPT))) {
                 LOG.log(INFO, "emptied " + folder + ", which may have held texts that are erased");
             }
             isFailing = false;

@@ -116,8 +116,8 @@ public final class Supervisor implements AutoCloseable {
         if (saysNoRoom(failure) || (free < RESERVE_BYTES && isOfTheDisk(failure))) {
             node().awaitDisk();
         } else if (isOfABadSector(failure) && mayRepair()) {
-            restartAfter(
-                    data -> "a file stays unreadable, and the ledger is kept in " + data.setUnreadableLedgerAside());
+            restartAfter(data -> "a file stays unreadable, and the ledger is kept in "
+                    + data.aside().setUnreadableLedgerAside());
         } else if (mayPass(failure)) {
             retries.failed(platform.clock().nowMillis());
             node().awaitDisk();
@@ -203,7 +203,7 @@ public final class Supervisor implements AutoCloseable {
                 // A rescue may have ended an epoch short of what the log decides, which it would only decide again.
                 data.raiseFirstOpenEpoch(divergence.firstOpenEpoch());
             }
-            Path evidence = data.keepEvidence(String.valueOf(failure.getMessage()));
+            Path evidence = data.aside().keepEvidence(String.valueOf(failure.getMessage()));
             if (failure instanceof DivergenceException divergence && divergence.isInTheLog()) {
                 Recovery.abandonLog(keys.config(), data, divergence.firstOpenEpoch());
             }
@@ -211,7 +211,9 @@ public final class Supervisor implements AutoCloseable {
                 data.declare(DataFolder.Origin.RESTORED);
             }
             return "the evidence is in " + evidence
-                    + (isDamage || isGivenUp ? ", and the ledger in " + data.setLedgerAside() : "");
+                    + (isDamage || isGivenUp
+                            ? ", and the ledger in " + data.aside().setLedgerAside()
+                            : "");
         });
     }
 
@@ -275,9 +277,11 @@ public final class Supervisor implements AutoCloseable {
             return Node.start(keys.config(), isRestored, tap, platform);
         } catch (SetupException e) {
             if (isDamage(e.getCause())) {
-                apply(data -> e.getMessage() + "; the ledger is kept in " + data.setLedgerAside());
+                apply(data -> e.getMessage() + "; the ledger is kept in "
+                        + data.aside().setLedgerAside());
             } else if (!saysNoRoom(e) && isOfABadSector(e)) {
-                apply(data -> e.getMessage() + "; the ledger is kept in " + data.setUnreadableLedgerAside());
+                apply(data -> e.getMessage() + "; the ledger is kept in "
+                        + data.aside().setUnreadableLedgerAside());
             } else {
                 throw e;
             }

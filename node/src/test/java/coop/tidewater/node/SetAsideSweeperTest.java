@@ -25,8 +25,11 @@ class SetAsideSweeperTest {
         try (var data = DataFolder.open(folder, Hash.ZERO, 0);
                 var sweeper = new SetAsideSweeper(data, () -> status, () -> blockTime.toEpochMilli())) {
             fill(data);
-            Path evidence = data.keepEvidence("what went wrong");
-            List<Path> texts = Stream.of(evidence, data.setEventsAside(), data.setLedgerAside())
+            Path evidence = data.aside().keepEvidence("what went wrong");
+            List<Path> texts = Stream.of(
+                            evidence,
+                            data.aside().setEventsAside(),
+                            data.aside().setLedgerAside())
                     .map(aside -> aside.resolve("text"))
                     .toList();
             fill(data);
@@ -49,7 +52,7 @@ class SetAsideSweeperTest {
                             data.events().resolve("text"),
                             data.ledger().resolve("text")))
                     .allMatch(Files::exists);
-            assertThat(data.hasDamagedLedger()).isTrue();
+            assertThat(data.aside().hasDamagedLedger()).isTrue();
         }
     }
 

@@ -15,10 +15,10 @@ final class SortedFile {
     private SortedFile() {}
 
     static void write(List<Run> ascending, Path file) {
-        try (var environment = new EnvOptions().setBytesPerSync(RocksStore.BYTES_PER_WRITEBACK);
+        try (var environment = new EnvOptions().setBytesPerSync(RocksOptions.BYTES_PER_WRITEBACK);
                 var options = new Options()
                         .setCompressionType(CompressionType.NO_COMPRESSION)
-                        .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(RocksStore.BLOCK_BYTES));
+                        .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(RocksOptions.BLOCK_BYTES));
                 var writer = new SstFileWriter(environment, options)) {
             writer.open(file.toString());
             var key = ByteBuffer.allocateDirect(Long.BYTES);

@@ -32,7 +32,7 @@ public final class TornLog {
     /** Whether RocksDB refuses the store in that folder, of whatever format, though it has lost nothing. It changes no file. */
     public static boolean isOnlyFaultIn(Path folder) {
         try {
-            List<String> families = RocksStore.familiesIn(folder);
+            List<String> families = RocksFolder.familiesIn(folder);
             return !families.isEmpty() && isOnlyFault(folder, families);
         } catch (StoreException e) {
             if (e.isDamage()) {
@@ -49,14 +49,14 @@ public final class TornLog {
         }
         // Opening saves all that the logs hold, and drops them.
         try (DBOptions options = pastTornEnds()) {
-            return with(folder, RocksStore.familiesIn(folder), options, false, _ -> true);
+            return with(folder, RocksFolder.familiesIn(folder), options, false, _ -> true);
         }
     }
 
     private static boolean isOnlyFault(Path folder, List<String> families) {
         try (var beforeTheTear = new LastWrite();
                 var ofAll = new LastWrite();
-                DBOptions strict = RocksStore.checkingLogs(true).setWalFilter(beforeTheTear);
+                DBOptions strict = RocksOptions.checkingLogs(true).setWalFilter(beforeTheTear);
                 DBOptions lenient = pastTornEnds().setWalFilter(ofAll)) {
             return !opens(folder, families, strict)
                     && with(folder, families, lenient, true, database -> {
@@ -100,7 +100,7 @@ public final class TornLog {
     }
 
     private static DBOptions pastTornEnds() {
-        return RocksStore.checkingLogs(false).setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
+        return RocksOptions.checkingLogs(false).setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
     }
 
     private interface Question {

@@ -106,7 +106,7 @@ public final class UnwrittenSectors {
 
     private static boolean isRefused(Path folder) {
         try {
-            RocksStore.familiesIn(folder);
+            RocksFolder.familiesIn(folder);
             return false;
         } catch (StoreException e) {
             if (!e.isDamage()) {

@@ -9,8 +9,6 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import coop.tidewater.ledger.archive.Checksum;
-import coop.tidewater.ledger.store.RocksStore;
-import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.TornLog;
 import coop.tidewater.ledger.store.UnwrittenSectors;
 import coop.tidewater.migrate.V1Ledger;
@@ -31,12 +29,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A node's data, locked against a second process and tied to one seat of one network. */
@@ -45,18 +40,13 @@ public final class DataFolder implements Closeable {
     private static final String OWNER = "owner";
     private static final String EVENTS = "events";
     private static final String LEDGER = "ledger";
-    private static final String VERSION_1_EVENTS = "events-v1";
+    static final String VERSION_1_EVENTS = "events-v1";
     private static final String SCRATCH_COPY = "scratch-copy";
     private static final String NEXT_LEDGER = "ledger-next";
     private static final String VERSION = "version";
     private static final String FIRST_OPEN_EPOCH = "first-open-epoch";
     private static final String FOUNDED = "founded";
     private static final String RESTORED = "restored";
-    private static final String DAMAGED_LEDGER = "ledger-damaged";
-    private static final String UNREADABLE = "UNREADABLE";
-    private static final String ACCOUNT = "account.txt";
-    private static final Pattern SET_ASIDE =
-            Pattern.compile(DAMAGED_LEDGER + "|" + VERSION_1_EVENTS + "|(ledger-damaged|events-damaged|evidence)-\\d+");
 
     /** Closing any channel to a file drops the whole process's lock on it, so a second one must not even be opened. */
     private static final Set<Path> LOCKED_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
@@ -312,112 +302,19 @@ public final class DataFolder implements Closeable {
         }
     }
 
-    /** Keeps a damaged log for inspection, under the name that is returned. */
-    public Path setEventsAside() throws IOException {
-        return moveAside(events(), unused("events-damaged-"));
+    public SetAside aside() {
+        return new SetAside(this, folder);
     }
 
-    public boolean hasDamagedLedger() {
-        return has(DAMAGED_LEDGER);
-    }
-
-    /**
-     * Keeps the ledger for inspection, and leaves the node without one. An earlier one stays too, since it may hold the last copy of something.
-     * The event log and the record of what the key has signed have checksums of their own, so the node still trusts them.
-     */
-    public Path setLedgerAside() throws IOException {
-        Path aside = folder.resolve(DAMAGED_LEDGER);
-        if (hasDamagedLedger()) {
-            Files.move(aside, unused(DAMAGED_LEDGER + "-"));
-        }
-        moveAside(ledger(), aside);
-        FolderDisk.syncFolder(folder);
-        return aside;
-    }
-
-    /** The same for one that may be read again some day. */
-    public Path setUnreadableLedgerAside() throws IOException {
-        Files.write(ledger().resolve(UNREADABLE), new byte[0]);
-        return setLedgerAside();
+    void replaceLedgerBy(Path other) throws IOException {
+        renameDurably(other, folder.resolve(NEXT_LEDGER));
+        takeNextLedger();
     }
 
     /** To be called before the ledger is read, so that no torn write passes for damage. */
     public void mendTornLedger() throws IOException {
         UnwrittenSectors.mend(ledger());
-        takeBackSoundLedger();
-    }
-
-    /**
-     * A file may become readable again, and earlier releases took a {@link TornLog} for damage. Such a ledger is the node's again, unless it
-     * has got another state since.
-     */
-    void takeBackSoundLedger() throws IOException {
-        for (Path aside : filesIn(folder)) {
-            if (String.valueOf(aside.getFileName()).startsWith(DAMAGED_LEDGER) && isToBeTakenBack(aside)) {
-                renameDurably(aside, folder.resolve(NEXT_LEDGER));
-                takeNextLedger();
-                TornLog.mend(ledger());
-                break;
-            }
-        }
-        Files.deleteIfExists(ledger().resolve(UNREADABLE));
-    }
-
-    /** What was set aside may lie on bad sectors, and must not keep the node from starting. */
-    private boolean isToBeTakenBack(Path aside) {
-        try {
-            if (!(Files.exists(aside.resolve(UNREADABLE)) || TornLog.isOnlyFaultIn(aside))
-                    || RocksStore.hasCheckpoint(ledger())) {
-                return false;
-            }
-            RocksStore.requireSound(aside);
-            return true;
-        } catch (StoreException unreadable) {
-            return false;
-        }
-    }
-
-    /** Keeps an account of what went wrong, with the events that the node had ordered, in the folder that is returned. */
-    public Path keepEvidence(String account) throws IOException {
-        Path evidence = Files.createDirectories(unused("evidence-"));
-        Files.writeString(evidence.resolve(ACCOUNT), account + "\n", CREATE, WRITE, SYNC);
-        for (Path segment : filesIn(events())) {
-            FlatFolders.share(segment, evidence.resolve(segment.getFileName()));
-        }
-        return evidence;
-    }
-
-    /** Named for the time. */
-    private Path unused(String prefix) {
-        long millis = System.currentTimeMillis();
-        while (has(prefix + millis)) {
-            millis++;
-        }
-        return folder.resolve(prefix + millis);
-    }
-
-    private static Path moveAside(Path from, Path to) throws IOException {
-        return Files.move(Files.setLastModifiedTime(from, FileTime.from(Instant.now())), to);
-    }
-
-    /** Deletes the events and the ledger that were set aside before that time, and gives their folders, which stay as a record. */
-    public List<Path> emptySetAside(Instant before) throws IOException {
-        var emptied = new ArrayList<Path>();
-        for (Path aside : filesIn(folder)) {
-            if (SET_ASIDE.matcher(String.valueOf(aside.getFileName())).matches()
-                    && Files.getLastModifiedTime(aside).toInstant().isBefore(before)) {
-                List<Path> files = filesIn(aside).stream()
-                        .filter(file -> !file.endsWith(ACCOUNT))
-                        .toList();
-                for (Path file : files) {
-                    Files.delete(file);
-                }
-                if (!files.isEmpty()) {
-                    emptied.add(aside);
-                }
-            }
-        }
-        return emptied;
+        aside().takeBackSoundLedger();
     }
 
     /** A place for the ledger that an audit founds, with nothing in it. Any copy of the ledger is deleted too. */
@@ -475,7 +372,7 @@ public final class DataFolder implements Closeable {
         }
     }
 
-    private boolean has(String name) {
+    boolean has(String name) {
         try {
             return FlatFolders.exists(folder.resolve(name));
         } catch (IOException e) {

@@ -88,24 +88,24 @@ class TornLedgerTest {
 
     @Test
     void oneThatWasSetAsideIsTakenBackThoughAnotherWasSetAsideSince() throws IOException {
-        data.setLedgerAside();
+        data.aside().setLedgerAside();
         RocksStore.open(data.ledger()).close();
-        data.setLedgerAside();
+        data.aside().setLedgerAside();
         RocksStore.open(data.ledger()).close();
 
-        data.takeBackSoundLedger();
+        data.aside().takeBackSoundLedger();
 
         assertHolds(data.ledger(), BLOCKS);
     }
 
     @Test
     void butNotInPlaceOfAnotherState() throws IOException {
-        data.setLedgerAside();
+        data.aside().setLedgerAside();
         try (RocksStore store = RocksStore.open(data.ledger())) {
             store.write(List.of(Run.of(Table.CHECKPOINT, 0, VALUE)));
         }
 
-        data.takeBackSoundLedger();
+        data.aside().takeBackSoundLedger();
 
         assertHolds(data.ledger(), 1);
     }
@@ -113,28 +113,28 @@ class TornLedgerTest {
     @Test
     void norIsOneThatWasSetAsideForAnotherReason() throws IOException {
         RocksStore.open(data.ledger()).close();
-        data.setLedgerAside();
+        data.aside().setLedgerAside();
 
-        data.takeBackSoundLedger();
+        data.aside().takeBackSoundLedger();
 
         assertThat(data.ledger()).doesNotExist();
     }
 
     @Test
     void oneThatCannotBeReadKeepsNoNodeFromStarting() throws IOException {
-        Path current = data.setLedgerAside().resolve("CURRENT");
+        Path current = data.aside().setLedgerAside().resolve("CURRENT");
         Files.delete(current);
         Files.createDirectory(current);
 
         data.mendTornLedger();
 
-        assertThat(data.hasDamagedLedger()).isTrue();
+        assertThat(data.aside().hasDamagedLedger()).isTrue();
     }
 
     @Test
     void oneThatWasUnreadableIsTakenBackOnceItCanBeRead() throws IOException {
         RocksStore.open(data.ledger()).close();
-        data.setUnreadableLedgerAside();
+        data.aside().setUnreadableLedgerAside();
 
         data.mendTornLedger();
 

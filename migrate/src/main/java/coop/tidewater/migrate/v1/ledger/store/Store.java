@@ -2,7 +2,7 @@ package coop.tidewater.migrate.v1.ledger.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coop.tidewater.ledger.store.RocksStore;
+import coop.tidewater.ledger.store.RocksFolder;
 import coop.tidewater.ledger.store.StoreException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ public final class Store implements AutoCloseable {
         List<String> names = Stream.of(
                         List.of("default"),
                         Stream.of(Table.values()).map(Table::name).toList(),
-                        RocksStore.familiesIn(folder))
+                        RocksFolder.familiesIn(folder))
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -79,7 +79,7 @@ public final class Store implements AutoCloseable {
 
     /** Whether the folder has a store that is still version 1's to write. It reads only RocksDB's manifest. */
     public static boolean awaitsHandover(Path folder) {
-        List<String> names = RocksStore.familiesIn(folder);
+        List<String> names = RocksFolder.familiesIn(folder);
         return names.contains(Table.CHECKPOINT.name()) && names.stream().noneMatch(name -> name.startsWith("FORMAT_"));
     }
 
