@@ -104,7 +104,7 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(
-                        "coop[.]tidewater[.](?!migrate[.]v1[.]|protocol[.](crypto|wire)[.]|ledger[.]store[.](RocksStore|StoreException)$).*")
+                        "coop[.]tidewater[.](?!migrate[.]v1[.]|protocol[.](crypto|wire)[.]|ledger[.]store[.](RocksStore|RocksFolder|StoreException)$).*")
                 .check(PRODUCT);
         noClasses()
                 .that()
