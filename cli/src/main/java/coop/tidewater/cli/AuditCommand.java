@@ -132,7 +132,6 @@ final class AuditCommand implements Task {
             if (!Files.isDirectory(data.ledger())) {
                 throw new CommandException(config.dataFolder() + " holds no ledger yet");
             }
-            RocksStore.requireSound(data.ledger());
             Path scratch = data.clearScratch();
             try (Ledger kept = Ledger.openAtCheckpoint(genesis, RocksStore.open(ledgerToRead(data)))) {
                 report(audit(kept, config.foundingState(), scratch));
@@ -142,13 +141,18 @@ final class AuditCommand implements Task {
         }
     }
 
-    /** An audit leaves a folder of version 1 as that version can run on it. */
+    /** An audit changes nothing, so it reads a copy, in which what a loss of power has torn is mended as a start would. */
     private static Path ledgerToRead(DataFolder data) throws IOException {
-        if (!V1Ledger.isIn(data.ledger())) {
-            return data.ledger();
-        }
         Path copy = data.copyLedgerToScratch();
-        V1Ledger.handOverUnchecked(copy);
+        try {
+            RocksStore.requireSound(copy);
+        } catch (StoreException e) {
+            RocksStore.requireSound(data.ledger()); // Its error names the node's own file.
+            throw e;
+        }
+        if (V1Ledger.isIn(copy)) {
+            V1Ledger.handOverUnchecked(copy);
+        }
         return copy;
     }
 

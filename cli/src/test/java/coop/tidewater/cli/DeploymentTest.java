@@ -10,6 +10,8 @@ import java.math.BigInteger;
 import java.net.HttpURLConnection;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +20,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
@@ -88,6 +91,23 @@ class DeploymentTest {
 
         assertThat(network.succeeds("audit " + network.files.configFile()))
                 .contains("is damaged: put it back from the backup", "Nothing differs");
+    }
+
+    /** The manifest's last record has a sound head, and then a sector that was never written. */
+    @Test
+    void auditAndPruneTakeALedgerThatALossOfPowerHasTorn() throws IOException {
+        network.stopFirst();
+        Path ledger = network.config().dataFolder().resolve("ledger");
+        Path manifest =
+                ledger.resolve(Files.readString(ledger.resolve("CURRENT")).strip());
+        var record = new byte[3 * 512];
+        Arrays.fill(record, 0, 2 * 512 - (int) (Files.size(manifest) % 512), (byte) 1);
+        ByteBuffer.wrap(record).order(ByteOrder.LITTLE_ENDIAN).putShort(4, (short) (record.length - 7));
+        byte[] torn = Files.readAllBytes(Files.write(manifest, record, StandardOpenOption.APPEND));
+
+        assertThat(network.succeeds("audit " + network.files.configFile())).contains("Nothing differs");
+        assertThat(manifest).hasBinaryContent(torn);
+        network.succeeds("prune " + network.files.configFile());
     }
 
     private static Set<String> metricsIn(String text) {

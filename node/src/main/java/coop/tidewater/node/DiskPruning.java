@@ -48,6 +48,7 @@ public record DiskPruning(NodeConfig config, Platform platform) {
                         config.dataFolder()
                                 + " is of version 1, which this release does not prune. Nothing is changed. Prune it after the move: see CHANGELOG.md");
             }
+            data.mendTornLedger();
             data.carryOver(genesis);
             try (Ledger ledger = Recovery.openLedger(config, genesis, data, platform)) {
                 return ledger.hasState() && work.test(new LedgerView(ledger), data);

@@ -326,6 +326,7 @@ public final class DataFolder implements Closeable {
     /** A copy of the ledger, which shares its large files. */
     public Path copyLedgerToScratch() throws IOException {
         Path copy = FlatFolders.copyLedger(ledger(), delete(folder.resolve(SCRATCH_COPY)));
+        UnwrittenSectors.mend(copy);
         TornLog.mend(copy);
         return copy;
     }
