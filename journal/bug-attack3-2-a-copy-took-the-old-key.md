@@ -4,8 +4,17 @@
 
 **Cause.** That fix took a `*.signed` file for proof that the keys run nowhere else. Every copy of the folder has it.
 
-**Fix.** `coop init` leaves a note only if a node holds the folder's lock at that moment. The note names the retired file's inode and time of change, which no copy has. Without a note that fits, the node takes no former keys.
+**The first fix** had `coop init` leave a note if a node held the folder's lock. A clone of the whole disk had that note too. And a node whose keys were made while it was stopped, or whose files then changed their owner, waited for the vote again.
 
-**Test.** `KeyChoiceTest.norThoseOfAFolderThatWasCopied`. It uses the note, so it was not run against the old code. The tester's script passes, and so does operate3-3's.
+**Fix.** There are two defences.
 
-**Left.** A clone of the whole disk, made after the command, passes for the original. A node whose keys were made while it was stopped waits for the vote, as before operate3-3. The manual says both.
+1. The node writes the note itself, once peers have answered its seated keys. It names the key file's inode and time of birth, and the machine's first hardware address (`Whereabouts`). Without a note that fits, it takes no former keys.
+2. A clone may have even that address, and has the new keys as well. So a node whose disk looks current, though a peer holds a newer event of its own, listens for 15 s before it signs. An event of its own that no former self can have made then halts it (`DoubleSignGuard`). That covers any clone, whatever its keys.
+
+**A wrong guess.** It first listened for 5 s, and on real nodes the seat was convicted in one run of two. The clone takes the original's links, and the original waits 6 s before it dials out of turn.
+
+**Tests.** `DoubleSignGuardTest.aCloneOfARunningNode…`, `KeyChoiceTest`, and `RecoveryTest.nodesThatRestartBeforeTheVote…`, which no longer writes the note by hand. No test changes the hardware address.
+
+**Cost.** A machine that was rolled back without `--restored` votes 15 s later. A container that gets another hardware address between the command and the vote waits for the vote.
+
+**Left.** Two copies with the same keys that start at the same moment, or of which one is cut off while the other listens, can still both sign. Each then hears just what it would hear if it were alone.

@@ -106,13 +106,7 @@ final class FoundingCommands {
                 shared + " has a descriptor for node " + id + " already, so nothing was changed");
         // A key that has signed nothing here may be in use all the same, since the node may run on another machine.
         if (newNodeKey && Files.exists(node.keyFile())) {
-            var former = new RetiredKeys(node.keyFile());
-            boolean isRunningHere = DataFolder.isInUse(node.data());
-            Path retired = former.retire();
-            if (isRunningHere) {
-                former.noteRunningHere(retired);
-            }
-            home.say("The old node key waits in " + retired
+            home.say("The old node key waits in " + new RetiredKeys(node.keyFile()).retire()
                     + ". The node destroys it once the new one has its seat. If the node runs elsewhere, take the new key"
                     + " and its *.signed file there after the vote, and delete the old key in both places.");
         }

@@ -8,6 +8,8 @@ import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,7 +23,11 @@ final class KeyChoice {
 
     private final NodeConfig config;
     private Path chosen;
-    private int turns;
+
+    /** The latest last. */
+    private final List<Path> tried = new ArrayList<>();
+
+    private boolean isNoted;
     private long patienceMillis = FIRST_PATIENCE_MILLIS;
     private long lookMillis = Long.MAX_VALUE;
 
@@ -40,6 +46,7 @@ final class KeyChoice {
         if (isSeated && peers > roster.tolerated()) {
             lookMillis = Long.MAX_VALUE;
             patienceMillis = FIRST_PATIENCE_MILLIS;
+            isNoted = isNoted || note(running);
             return false;
         }
         lookMillis = Math.min(lookMillis, nowMillis + (isSeated ? PATIENCE_MILLIS : patienceMillis));
@@ -50,9 +57,21 @@ final class KeyChoice {
         Optional<Path> other = otherThan(running, roster, peers);
         other.ifPresent(file -> {
             chosen = file;
+            tried.remove(file);
+            tried.add(file);
+            isNoted = false;
             patienceMillis = PATIENCE_MILLIS;
         });
         return other.isPresent();
+    }
+
+    private boolean note(NodeKeys running) {
+        try {
+            new RetiredKeys(config.keyFile()).noteRunningHere(running);
+            return true;
+        } catch (IOException | SetupException perhapsBeingWritten) {
+            return false;
+        }
     }
 
     private Optional<Path> otherThan(NodeKeys running, Roster roster, int peers) {
@@ -63,12 +82,19 @@ final class KeyChoice {
             }
             List<Path> others = new RetiredKeys(config.keyFile())
                     .usable().stream()
-                            .filter(file -> NodeKeys.read(file).haveASeatIn(roster) != isSeated)
+                            .filter(file -> !NodeKeys.read(file)
+                                    .nodeKey()
+                                    .publicKey()
+                                    .equals(running.nodeKey().publicKey()))
                             .toList();
             if (others.isEmpty() || peers > roster.tolerated()) {
                 return Optional.empty();
             }
-            return Optional.of(others.get(isSeated ? turns++ % others.size() : 0));
+            // A ledger that was lost may know of no seat for any of them.
+            return others.stream()
+                    .filter(file -> NodeKeys.read(file).haveASeatIn(roster))
+                    .findFirst()
+                    .or(() -> others.stream().min(Comparator.comparingInt(tried::indexOf)));
         } catch (IOException | SetupException perhapsBeingWritten) {
             return Optional.empty();
         }

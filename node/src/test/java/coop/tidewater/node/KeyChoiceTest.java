@@ -10,6 +10,7 @@ import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -105,8 +106,28 @@ class KeyChoiceTest {
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
     }
 
-    private void runHereOnTheOldKeys() throws IOException {
-        new RetiredKeys(present).noteRunningHere(retired);
+    @Test
+    void butOtherPermissionsMakeNoCopyOfThem() throws IOException {
+        runHereOnTheOldKeys();
+        Files.setPosixFilePermissions(retired, PosixFilePermissions.fromString("r--------"));
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
+    }
+
+    /** It had joined after the founding, and has lost its ledger. */
+    @Test
+    void oneWhoseRosterSeatsNoneOfItsKeysTriesThemAll() throws IOException {
+        runHereOnTheOldKeys();
+        Path proposed = new RetiredKeys(present).retire();
+        NodeKeys.generate().write(present);
+        var founders = new Roster(0, beforeTheVote.seats().subList(1, 4));
+
+        assertThat(Stream.generate(() -> nextKeys(founders, 0)).limit(3))
+                .containsExactlyInAnyOrder(retired, present, proposed);
+    }
+
+    private void runHereOnTheOldKeys() {
+        assertThat(choice.changes(NodeKeys.read(retired), beforeTheVote, 3, 0)).isFalse();
     }
 
     /** At the next change, or after ten minutes. */

@@ -613,8 +613,7 @@ class RecoveryTest {
         payThrough(1);
         network.kill(1, 2);
         for (int id : List.of(1, 2)) {
-            var former = new RetiredKeys(network.node(id).keyFile());
-            former.noteRunningHere(former.retire());
+            new RetiredKeys(network.node(id).keyFile()).retire();
             NodeKeys.generate().write(network.node(id).keyFile());
         }
 

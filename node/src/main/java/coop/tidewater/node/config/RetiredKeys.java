@@ -1,5 +1,6 @@
 package coop.tidewater.node.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -26,29 +27,40 @@ public record RetiredKeys(Path keyFile) {
         return waiting;
     }
 
-    /** For keys that were retired while their node ran in this folder. No copy of the folder passes for it, since a copy's files are new. */
-    public void noteRunningHere(Path retired) throws IOException {
-        FolderDisk.syncWithItsFolder(Files.writeString(note(), identityOf(retired)));
+    /** For a node that holds its seat with these keys, in whichever file they are by now. */
+    public void noteRunningHere(NodeKeys running) throws IOException {
+        for (Path file : all()) {
+            if (NodeKeys.read(file)
+                            .nodeKey()
+                            .publicKey()
+                            .equals(running.nodeKey().publicKey())
+                    && !isNoted(file)) {
+                FolderDisk.syncWithItsFolder(Files.writeString(note(), Whereabouts.of(file)));
+                return;
+            }
+        }
     }
 
     private Path note() {
-        return keyFile.resolveSibling("retired-here");
+        return keyFile.resolveSibling("ran-here");
     }
 
-    private static String identityOf(Path file) throws IOException {
-        return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "unix:ctime");
+    private boolean isNoted(Path file) throws IOException {
+        return Files.exists(note()) && Files.readString(note(), ISO_8859_1).equals(Whereabouts.of(file));
     }
 
-    /** The present keys' file, and the former ones if their node was running here. Otherwise it may be running on another machine. */
+    /** The present keys' file, and the former ones if their node has run here. Otherwise it may be running on another machine. */
     public List<Path> usable() throws IOException {
-        List<Path> waiting = waiting();
-        for (Path file : waiting) {
-            if (Files.exists(note()) && Files.readString(note()).equals(identityOf(file))) {
-                return Stream.concat(Stream.of(keyFile), waiting.stream().sorted())
-                        .toList();
+        for (Path file : waiting()) {
+            if (isNoted(file)) {
+                return all();
             }
         }
         return List.of(keyFile);
+    }
+
+    private List<Path> all() throws IOException {
+        return Stream.concat(Stream.of(keyFile), waiting().stream().sorted()).toList();
     }
 
     private List<Path> waiting() throws IOException {
