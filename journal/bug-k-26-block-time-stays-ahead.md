@@ -2,14 +2,16 @@
 
 **Found by** reading journal 531. If a third or more of the clocks are far ahead for a few seconds, block time follows them, and then stands still. Payments carry false dates, and quotas do not refill.
 
-**Open.** These were weighed, and none was built:
+**Mended for clocks that leap under a running node.** It holds its wall clock against its steady one and the newest block (`ClockDoubt`). After a leap of over a minute it makes no events, until the leap is undone, the blocks bear it out, or it has lasted for a thousandth of its length, an hour at most.
+A machine that wakes sees the same leap. To go on by the old time would then let late actions count, while making no events is as safe as the sleep itself.
 
-| Option | Against it |
-|---|---|
-| Let block time fall | What lapsed or was forgotten by the false time would be valid again, and the dates in a statement would be out of order |
-| Limit the step from one block to the next | After a real outage the time would be stale, and ballots and actions that are too late would count |
-| A node distrusts a step of its own clock | A machine that wakes, or whose slow clock is set right, sees the same step. After a restart it sees none |
+**Test.** `LeapingClocksTest`, in which all clocks are 400 days ahead for ten seconds.
 
-A jump of the clocks and an outage of that length give the same events, so no rule of the ledger can tell them apart. A repair would need the operators' word, and then has the faults of the first option.
+**Cost.** A network whose machines have all slept for eight hours goes on 29 s later. One node whose clock alone has leapt is out for that time, and says so.
 
-**Test.** `BeyondTheFaultModelTest.paymentsAreDatedRightOnceTheClocksAre`, which is expected to fail.
+**No fix is possible** for clocks that are wrong at a start, or for longer than any wait.
+
+1. Let all nodes stop, and start again with clocks that read a year later. Whether a year has passed or not, every disk, clock and message is the same. If it has, the network must go on, and date its blocks by those clocks. So it does if it has not.
+2. A block of that date proves to members that their actions have expired, that polls have ended, and that statements up to it are complete. They pay again and seat boards by those proofs. A later block with an earlier time would make all three false.
+
+`BeyondTheFaultModelTest.paymentsAreDatedRightOnceTheClocksAre` is therefore expected to fail.

@@ -5,6 +5,7 @@ import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.ClockDoubt;
 import coop.tidewater.replica.host.Durability;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.Submission;
@@ -24,6 +25,7 @@ record Readiness(
         Certifier certifier,
         Peers peers,
         Durability durability,
+        ClockDoubt clockDoubt,
         Mempool mempool,
         ReadGate readGate,
         BlockSync blockSync,
@@ -48,7 +50,7 @@ record Readiness(
 
     /** Whoever sees a node answer takes it to be back, and may stop the next. So it answers only once it could sign. */
     boolean isCurrent() {
-        return !durability.isStuck()
+        return !epoch.isHindered()
                 && ((blockSync.mayAnswerReads() && readGate.isOpen()) || epoch.indirectReach.isProved())
                 && (!epoch.isSeated() || epoch.guard.mayBeCountedOn());
     }
@@ -67,6 +69,7 @@ record Readiness(
         Optional<String> amounts = chunks.progress().map(": "::concat);
         Optional<String> waitingFor = Optional.of("its disk to finish a write")
                 .filter(_ -> durability.isStuck())
+                .or(clockDoubt::waitingFor)
                 .or(() -> snapshotSync.waitingFor().map(snapshot -> snapshot + amounts.orElse("")))
                 .or(readGate::dispute)
                 .or(() -> epoch.guard

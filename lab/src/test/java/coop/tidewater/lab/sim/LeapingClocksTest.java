@@ -1,0 +1,44 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeapingClocksTest {
+    private static final List<Integer> ALL = List.of(0, 1, 2, 3);
+    private static final int SECONDS = 25;
+
+    private long blockMillis;
+
+    @Test
+    void clocksThatAreAYearAheadForAWhileLeaveNoTraceInBlockTime() {
+        assertThat(blockSecondsAfter(Duration.ofDays(400), 13)).isBetween(SECONDS - 3L, SECONDS + 3L);
+    }
+
+    /** As when the machines wake. */
+    @Test
+    void aLeapThatLastsIsBelieved() {
+        assertThat(blockSecondsAfter(Duration.ofHours(2), SECONDS)).isBetween(7200L + SECONDS - 3, 7200L + SECONDS + 3);
+    }
+
+    @Test
+    void soIsOneThatOnlySetsSlowClocksRight() {
+        assertThat(blockSecondsAfter(Duration.ofDays(-400), 13)).isBetween(SECONDS - 3L, SECONDS + 3L);
+    }
+
+    private long blockSecondsAfter(Duration leap, int untilSeconds) {
+        Result result = new Script(ALL.size())
+                .during(3, untilSeconds, new SimFault.WrongClock(ALL, leap.toMillis()))
+                .during(
+                        SECONDS - 1,
+                        SECONDS - 1,
+                        new Moment(world -> blockMillis =
+                                world.machines().getFirst().ledger().certified().timeMillis()))
+                .run(SECONDS);
+
+        assertThat(result.violations()).isEmpty();
+        return Duration.ofMillis(blockMillis - InitialState.FOUNDED_MILLIS).toSeconds();
+    }
+}
