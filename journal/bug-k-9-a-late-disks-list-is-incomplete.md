@@ -2,6 +2,10 @@
 
 **Found by** reading rescue-26. A node that follows its peers' blocks has no events for them, and syncs its ledger only every 16 blocks or more. If it loses power and a rescue then gives those blocks up, `commons rescue given-up` lacks the last of them, though the node gave receipts from them. A log of version 1 is not read for the list either.
 
-**Open.** The fix is to sync each fetched block before any reader sees it. That puts a flush between every two blocks of the nodes that are behind already. It would save no receipt, and the list would still lack what only the lost disks had. It was not built or measured.
+**Fix.** A block that was replayed from a peer, and has positions, is synced before any reader sees it. The first form synced it together with its posts' texts, under the readers' lock, where a slow disk would have held up every read. The texts now follow unsynced, since the block's signers have them.
 
-**Test.** `BeyondTheFaultModelTest.aFetchedBlockThatGaveAReceiptOutlastsALossOfPower`, which is expected to fail.
+**Test.** `BeyondTheFaultModelTest.aFetchedBlockThatGaveAReceiptOutlastsALossOfPower`, which was expected to fail until then.
+
+**Cost.** A node that catches up by blocks waits for one sync for each.
+
+**Left.** A log of version 1 is still not read for the list.

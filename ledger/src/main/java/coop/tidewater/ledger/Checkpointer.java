@@ -38,10 +38,20 @@ final class Checkpointer {
         this.manifest = shelve();
     }
 
-    /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
-    void publish(Receipts receipts, BlockMaker.Link link) {
-        var withBlock = new Batch();
-        History.save(receipts.block(), link, withBlock);
+    /**
+     * Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts.
+     *
+     * @param isTheOnlyRecord of those receipts on this node. It is then synced first
+     */
+    void publish(Receipts receipts, BlockMaker.Link link, boolean isTheOnlyRecord) {
+        var block = new Batch();
+        History.save(receipts.block(), link, block);
+        if (isTheOnlyRecord) {
+            // Apart from its posts' texts, so that no reader waits for the disk. Its signers have those.
+            disk.submit(block);
+            sync();
+        }
+        Batch withBlock = isTheOnlyRecord ? new Batch() : block;
         advance(receipts, link, withBlock, () -> disk.submitInBulk(withBlock));
         BlockHeader header = receipts.block().header();
         if (header.endsEpoch()) {

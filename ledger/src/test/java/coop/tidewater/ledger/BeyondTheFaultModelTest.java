@@ -15,7 +15,6 @@ class BeyondTheFaultModelTest {
     private final Ledger ledger = open(town.founded.copy());
 
     @Test
-    @ExpectedToFail(value = "bug-k-9: the ledger is synced only now and then", withExceptions = AssertionError.class)
     void aFetchedBlockThatGaveAReceiptOutlastsALossOfPower() {
         Hash payment = pay().actionId(0);
         MemoryStore disk = town.founded.copy();
