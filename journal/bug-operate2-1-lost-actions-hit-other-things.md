@@ -11,18 +11,19 @@ minutes of life, `Outbox.resumeGivenUp` sent them again, as the page does by its
 the positions since the restart. The founding accounts are old too: the operators' come after them. Any other action that could still be applied is `withheld`, and the page says why. It is sent if the member asks for it
 again. The Java outbox never resends by itself. This needs nothing of the ledger, so it holds in version 2 as well.
 
-**What was considered in the ledger, and why it was not built.**
+**In the ledger,** from version 3, a restart gives the next 1,000 account numbers to closed accounts that nobody has a key for (`LostNumbers`). A payment to a lost account is then refused, whether it is the same action or a new one from a sheet.
+Accounts come first because their numbers are the ones that people keep, and pay to. These other ways were not built:
 
 | Option | Why not |
 |---|---|
-| A restart skips the counters ahead | Nobody knows how far the lost blocks went, so no skip is sure. The tables are dense, and each skipped account or post would be a record for ever |
+| A skip that is sure | Nobody knows how far the lost blocks went, so it would be billions. The tables and their proofs are dense |
 | The signature names the branch | Whether a signature holds must follow from the action's bytes, since a node is convicted for carrying one that does not. No program that exists could act after a rescue |
 | A restart retires every account's numbers | The ledger could no longer say which were used, so no outbox could prove that a payment was lost, and safe to repeat |
 | A restart sets the ledger's time ahead of all expiries | Every client would doubt its clock for twenty minutes, and actions without an expiry would stay valid |
 
-**Still open.** Whoever holds the bytes of a lost action can send them until it expires, and the ledger then applies it to whatever has that number. That takes a rescue that ends within the action's life, or an action
-without an expiry. `RenumberedTest` shows it, and is expected to fail.
+**Still open.** The numbers of spaces, posts and polls, and of accounts beyond that thousand, are given out again. So are all, by two rescues from one backup. Whoever holds the bytes of a lost action can send them until it expires, and they
+are the very bytes that its signer might sign anew for the new thing, so no rule can refuse only the one. `RenumberedTest.norIfMoreWere` is expected to fail.
 
-**Test.** `web/browser/rescue.test.ts`, "an outbox sends a lost action again only if all that it names is older than the rescue", on real nodes.
+**Tests.** `RenumberedTest.theLostPaymentDoesNotPayHim`, which was expected to fail until then, and `web/browser/rescue.test.ts`, "an outbox sends a lost action again only if all that it names is older than the rescue", on real nodes.
 
-**Cost.** In a busy network the bound soon proves little beyond the founding accounts, so members repeat more of their lost actions by hand. Nearly all have expired by then anyway.
+**Cost.** Each rescue adds 1,000 records for ever, whose cards a mirror reads at its start. In a busy network the bound soon proves little beyond the founding accounts, so members repeat more of their lost actions by hand. Nearly all have expired by then anyway.

@@ -103,7 +103,8 @@ test("an outbox sends a lost action again only if all that it names is older tha
     await network.commons("poll", "open", "0", `${name}?`, "--quorum", "1", "--until", inAMonth, "--as", "bob");
     return network.member(name).account;
   };
-  const newcomer = await make("dana");
+  // The first number that the restart does not retire.
+  const newcomer = (await make("dana")) + 1000n;
   const lost: Operation[] = [
     { kind: "transfer", recipient: newcomer, amount: 200n, reference: undefined },
     { kind: "erase", post: 0n, proof: undefined },

@@ -2,37 +2,68 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.rules.LostNumbers;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A rescue gives up a newcomer's enrolment and a payment to her, and the next newcomer gets her number. */
+/** A rescue gives up a newcomer's enrolment and a payment to her, and another newcomer is enrolled. */
 class RenumberedTest {
+    private final Town town = new Town();
+
     @Test
-    @ExpectedToFail(
-            value = "operate2-1: an action is not bound to the history that it was signed in",
-            withExceptions = AssertionError.class)
     void theLostPaymentDoesNotPayHim() {
-        var town = new Town();
-        long hers = town.perform(town.open(), Town.STEWARD, enrolmentOf("dana"))
-                .created()
-                .orElseThrow();
-        Action lost = town.action(1, new Operation.Transfer(hers, 20));
-
-        Ledger rescued = town.open();
-        rescued.certify(Town.certified(rescued.restart(Hash.ZERO)));
-        long his = town.perform(rescued, Town.STEWARD, enrolmentOf("erin"))
-                .created()
-                .orElseThrow();
-        town.order(rescued, lost);
-
-        assertThat(rescued.account(his).orElseThrow().balance()).isZero();
+        assertThat(hisBalanceAfterLosing(1)).isZero();
     }
 
-    private static Operation enrolmentOf(String name) {
-        return new Operation.Enrol(NewKey.forEnrolment(Town.key(name)));
+    @Test
+    void norIfHundredsWereLost() {
+        assertThat(hisBalanceAfterLosing(LostNumbers.ACCOUNTS)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-operate2-1: a restart retires only so many numbers",
+            withExceptions = AssertionError.class)
+    void norIfMoreWere() {
+        assertThat(hisBalanceAfterLosing(LostNumbers.ACCOUNTS + 1)).isZero();
+    }
+
+    @Test
+    void itsPayerKeepsTheMoney() {
+        long hers = enrol("dana", town.open());
+
+        assertThat(town.perform(rescued(), 1, new Operation.Transfer(hers, 20)).verdict())
+                .isEqualTo(Verdict.ACCOUNT_CLOSED);
+    }
+
+    private long hisBalanceAfterLosing(int enrolments) {
+        Ledger abandoned = town.open();
+        for (int other = 1; other < enrolments; other++) {
+            enrol("other " + other, abandoned);
+        }
+        Action lost = town.action(1, new Operation.Transfer(enrol("dana", abandoned), 20));
+        Ledger rescued = rescued();
+        long his = enrol("erin", rescued);
+
+        town.order(rescued, lost);
+
+        return rescued.account(his).orElseThrow().balance();
+    }
+
+    private Ledger rescued() {
+        Ledger ledger = town.open();
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+        return ledger;
+    }
+
+    private long enrol(String name, Ledger ledger) {
+        return town.perform(ledger, Town.STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key(name))))
+                .created()
+                .orElseThrow();
     }
 }

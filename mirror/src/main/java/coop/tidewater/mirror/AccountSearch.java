@@ -2,7 +2,9 @@ package coop.tidewater.mirror;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Lists;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,8 +55,13 @@ record AccountSearch(LedgerClient client, int coop, Runnable giveWay) {
                             client.read(new Query.OfCard(account)).join().value());
                 }))
                 .takeWhile(card -> card.getValue().isPresent())
-                .filter(card -> card.getValue().orElseThrow().coop() == coop)
+                .filter(card -> isAMembers(card.getValue().orElseThrow()))
                 .forEach(card -> found.add(card.getKey()));
         return new Part(found, hasMore ? OptionalLong.of(end) : OptionalLong.empty());
+    }
+
+    /** The accounts by which a rescue retires numbers were never anybody's. */
+    private boolean isAMembers(AccountCard card) {
+        return card.coop() == coop && !card.key().equals(PublicKey.nobodys());
     }
 }

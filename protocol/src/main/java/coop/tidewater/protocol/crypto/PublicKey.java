@@ -11,6 +11,11 @@ public final class PublicKey extends FixedBytes {
         super(bytes, BYTES, "a public key");
     }
 
+    /** It is of small order, so no signature holds for it. */
+    public static PublicKey nobodys() {
+        return new PublicKey(new byte[BYTES]);
+    }
+
     public static PublicKey of(byte[] bytes) {
         return new PublicKey(bytes.clone());
     }
