@@ -2,6 +2,9 @@
 
 **Found by** reading rescue-13 and 521. A node that endorsed a plan by a fast clock endorses no other restart until that date. Whoever can write to the shared folder can hide files, and emptied nodes that joined a later plan may need a second rescue. None of these loses anything, and the manual has a remedy for each.
 
-**Open.** Plans are ranked by their dates. A counter in the offers would need no clock, but a liar could run it up, so each step would have to be proved. That changes the locks on which the rescue's safety rests, and was not tried.
+**Fix.** The locks need only that each node endorses rival plans in rising order, which it checks for itself. So a plan's date need not be true. `offer` leaves the latest date that the node has offered at or endorsed in the folder, and the planner dates the plan just after all of those.
+A liar could run a counter up to its end. A date may instead be up to a thousand years ahead of the endorser's clock, a limit that rises. No signed or stored format has changed.
 
-**Test.** `RescuePlansTest.butItCanTakePartOnceItsClockIsRight`, which is expected to fail.
+**Tests.** `RescuePlansTest.butItCanTakePartOnceItsClockIsRight`, which was expected to fail until then, and `aLiarCannotUseUpTheDates`. `aNodeWhoseClockWasFast…` again ends with all four nodes in the rescue, as it did in version 1. It now hides the dates from the planner, to get the plan that must be refused.
+
+**Left.** A lying planner can take a node with a fast clock to that clock's limit, so that it must wait or be left out. Whoever can write to the folder can hide files, as a network can drop messages.

@@ -51,6 +51,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -474,23 +475,38 @@ class RescuePlansTest {
         endorseTomorrowsPlanWithoutTheStaleNode();
 
         each("offer", BUT_THE_BEST);
+        for (int id : List.of(EMPTIED, LIAR)) {
+            Files.delete(shared(id + ".after"));
+        }
         without = "2";
         plan(STALE);
         each("endorse", STALE);
         assertThat(fails("endorse", EMPTIED)).contains("its clock has gone back");
         assertNobodySigns();
 
-        Files.delete(node(LIAR).data().resolve("rescue-endorsed-2"));
-        without = "1";
-        assertThat(rescueBy(BEST, STALE, LIAR)).as("without it").contains("Start the node.");
         without = "";
+        assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).as("the same blocks").contains("Start the node.");
         assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).as("the next epoch's").contains("Start the node.");
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-58: plans are ranked by their dates", withExceptions = AssertionError.class)
     void butItCanTakePartOnceItsClockIsRight() throws IOException {
         endorseTomorrowsPlanWithoutTheStaleNode();
+
+        assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).contains("Start the node.");
+    }
+
+    @Test
+    void aLiarCannotUseUpTheDates() throws IOException {
+        long lastMillis =
+                System.currentTimeMillis() + ChronoUnit.MILLENNIA.getDuration().toMillis() - 1;
+        for (long askedMillis : List.of(lastMillis, Long.MAX_VALUE)) {
+            each("offer", ALL);
+            Files.write(
+                    shared(LIAR + ".after"), new Encoder().varint(askedMillis).toBytes());
+            plan(BEST);
+            each("endorse", ALL);
+        }
 
         assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).contains("Start the node.");
     }

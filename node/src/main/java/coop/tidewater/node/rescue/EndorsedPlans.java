@@ -18,13 +18,22 @@ record EndorsedPlans(List<Subject> subjects) {
                 .orElse(List.of()));
     }
 
-    /** The time of the latest that would pass for the node's leaving that plan. Only a clock that has gone back allows one. */
+    /** The time of the latest that would pass for the node's leaving that plan. */
     OptionalLong outdating(Subject next) {
         return subjects.stream()
                 .filter(next::rivals)
                 .mapToLong(Subject::timeMillis)
                 .filter(millis -> millis >= next.timeMillis())
                 .max();
+    }
+
+    /** The time of the latest that ends that epoch or a later one, or 0. */
+    long latestMillisFrom(long epoch) {
+        return subjects.stream()
+                .filter(subject -> subject.closing().number() >= epoch)
+                .mapToLong(Subject::timeMillis)
+                .max()
+                .orElse(0);
     }
 
     /** Whether that restart's nonce came from an offer of this folder's, so that it is younger than the folder. */

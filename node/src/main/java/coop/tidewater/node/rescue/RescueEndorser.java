@@ -79,9 +79,8 @@ record RescueEndorser(StoppedNode node, RescueFolder folder, InstantSource clock
     private void noteInOrder(Subject subject) throws IOException {
         EndorsedPlans earlier = EndorsedPlans.read(node.data());
         earlier.outdating(subject).ifPresent(millis -> {
-            throw new SetupException(
-                    "this node has endorsed another restart in a plan dated " + Instant.ofEpochMilli(millis)
-                            + ", so its clock has gone back. Go without this node, or have it planned again after that time");
+            throw new SetupException("this node has endorsed another restart in a plan dated "
+                    + Instant.ofEpochMilli(millis) + ", so its clock has gone back. Offer, and have it planned again");
         });
         earlier.writeWith(subject, node.data());
     }
@@ -92,10 +91,10 @@ record RescueEndorser(StoppedNode node, RescueFolder folder, InstantSource clock
                 plan.timeMillis() > offerMillis,
                 "the plan is dated " + Instant.ofEpochMilli(plan.timeMillis()) + ", and this node offered at "
                         + Instant.ofEpochMilli(offerMillis)
-                        + ". Set both machines' clocks, offer, and have it planned again");
+                        + ". Offer, and have it planned again");
         check(
-                plan.timeMillis() <= clock.millis(),
+                plan.timeMillis() <= clock.millis() + RescuePlan.MAX_LEAD_MILLIS,
                 "the plan is dated " + Instant.ofEpochMilli(plan.timeMillis())
-                        + ", which is still to come. Wait until then, or set both machines' clocks and have it planned again");
+                        + ", which is still to come in a thousand years. Try again, or offer and have it planned again");
     }
 }

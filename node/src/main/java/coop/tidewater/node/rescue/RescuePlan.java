@@ -10,6 +10,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -22,7 +23,7 @@ import java.util.TreeMap;
  * @param closing the epoch that the last of them ends
  * @param nonce what the restart has in place of events. It comes from the offers of the first plan of that restart
  * @param offers by id, the digest of the offer of each node that takes part
- * @param timeMillis when it was made, which ranks it among the plans of one rescue
+ * @param timeMillis ranks it among the plans of one rescue: when it was made, or just after all that its nodes have offered and endorsed
  */
 record RescuePlan(
         byte[] remains,
@@ -32,6 +33,9 @@ record RescuePlan(
         SortedMap<Integer, Hash> offers,
         long timeMillis) {
     private static final String DOMAIN = "commons/rescue-plan/2";
+
+    /** How far a plan's time may be ahead of a clock. That limit rises, so no liar can use the times up. */
+    static final long MAX_LEAD_MILLIS = ChronoUnit.MILLENNIA.getDuration().toMillis();
 
     RescuePlan {
         require(!headers.isEmpty() && headers.getLast().endsEpoch(), "the plan does not end in a restart");

@@ -31,10 +31,12 @@ record RescuePlanner(StoppedNode node, RescueFolder folder, InstantSource clock,
         Roster roster = lock.map(RescueLock::roster).orElse(remains.newestRoster());
         SortedMap<Integer, Hash> digests = digestsOf(offers, roster, absent);
 
+        long askedMillis = folder.latestAskedBy(digests.keySet(), clock.millis() + RescuePlan.MAX_LEAD_MILLIS);
+        long timeMillis = Math.max(clock.millis(), askedMillis + 1);
         RescuePlan plan;
         if (lock.isPresent()) {
             say.accept("This node is locked on a restart, so it plans the same one again.");
-            plan = lock.get().plan().again(digests, clock.millis());
+            plan = lock.get().plan().again(digests, timeMillis);
         } else {
             Hash nonce = RescuePlan.nonceOf(digests);
             List<Uncertified> derived = new LastBlocks(ledger, remains, nonce, Optional.empty()).derive();
@@ -48,7 +50,7 @@ record RescuePlanner(StoppedNode node, RescueFolder folder, InstantSource clock,
                     remains.lineage().id(),
                     nonce,
                     digests,
-                    clock.millis());
+                    timeMillis);
         }
         plan.requireEnoughOf(roster);
         folder.propose(plan);

@@ -5,8 +5,9 @@
  * <p><b>The rules.</b> An offer holds a node's changes of roster, its last certified blocks, its event log and a random
  * salt. All of it is checked, so a Byzantine node can only leave things out. A plan names the offer of every
  * participant. A node endorses one plan for each of its offers, after working out the blocks from the plan alone and
- * seeing that neither its own disk nor any other offer leads further. The plan's time must lie between the offer and
- * the endorsement, and after that of every other restart of the epoch that the node has endorsed. A node locks once
+ * seeing that neither its own disk nor any other offer leads further. The plan's time must be after the offer's, and
+ * after that of every other restart of the epoch that the node has endorsed. Each node tells the planner the later of the two.
+ * A node locks once
  * every participant has endorsed, and more of them have worked the plan out than can be Byzantine. It signs once every
  * participant has locked.
  *
@@ -35,7 +36,7 @@
  *
  * <p><b>Locks do not block each other.</b> Two fully endorsed plans share an honest node, which gives them different
  * times. So the later plan's endorsements release whoever is locked on the earlier, and the honest nodes can always
- * finish by themselves. A node whose clock has gone back may have to wait or be left out.
+ * finish by themselves. Only a lying planner and a fast clock together can make a node wait, or be left out.
  *
  * <p><b>Limits.</b> A rescue keeps the seats as they were. The planner cannot read what only an archive holds. A disk
  * that turns up late lists only the abandoned blocks that it still holds, and its log of version 1 is not read for
