@@ -14,4 +14,8 @@ Three were too few: a dead node's old clock counts for four rounds, and with the
 
 **Cost.** After a stall one to three of a node's events are empty, or six if it has restarted. Six after every start left a backlog that failed `ReturnIntoAnOverloadTest`.
 
-**Left.** A Byzantine node can still put a late action into the round that stalled. So can a node that ran through the stall, if those that stay down and those with slow clocks are together half of the roster.
+**Left.** [core4-1](bug-core4-1-late-ballots-in-slow-rounds.md) has since closed the gap for ballots whose carrier has a right clock. A Byzantine node can still date its event back, and put a late action into the round that stalled.
+
+No rule of the ledger can stop that. Let an honest node make the same event before the close, and be cut off with it until the outage ends. The block then orders the very same events, and so does one of a network that had no outage at all, in which the ballot must count.
+Only events that descend from the carrier's show the outage. The judge is one, but may be a liar's too. To take a block's time from the next round's events would change the ordering rule, and make every receipt a round later. That was not built.
+`MembersVotesTest.norIfItsCarrierLiesAboutTheTime` is expected to fail.

@@ -18,12 +18,24 @@ import java.util.function.Predicate;
  * An event whose items have been read and whose signatures have been checked. That is the costly part of applying it,
  * and it depends on no state, so it is done on other threads while the event waits for its place in the order.
  *
+ * @param timeMillis by its creator's clock
  * @param actions those whose signatures hold
  * @param evidence the fork proofs that hold, and the first item in it that is forged
  * @param holds the first of its creator's own
  */
 public record CheckedEvent(
-        Hash hash, long epoch, int creator, List<Action> actions, List<Evidence> evidence, List<Hold> holds) {
+        Hash hash,
+        long epoch,
+        int creator,
+        long timeMillis,
+        List<Action> actions,
+        List<Evidence> evidence,
+        List<Hold> holds) {
+    public CheckedEvent(
+            Hash hash, long epoch, int creator, List<Action> actions, List<Evidence> evidence, List<Hold> holds) {
+        this(hash, epoch, creator, 0, actions, evidence, holds);
+    }
+
     public CheckedEvent(Hash hash, long epoch, List<Action> actions, List<Evidence> evidence) {
         this(hash, epoch, 0, actions, evidence, List.of());
     }
@@ -65,6 +77,7 @@ public record CheckedEvent(
             evidence.add(
                     new Evidence.Forgery(event.signedHeader(), event.payload().excerpt(firstForged)));
         }
-        return new CheckedEvent(event.hash(), event.epoch(), event.creator(), actions, evidence, holds);
+        return new CheckedEvent(
+                event.hash(), event.epoch(), event.creator(), event.timeMillis(), actions, evidence, holds);
     }
 }

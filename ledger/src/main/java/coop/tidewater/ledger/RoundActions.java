@@ -1,8 +1,10 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.rules.LateBallots;
 import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.state.State;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -31,7 +33,24 @@ record RoundActions(List<Action> all, BitSet deferred) {
         if (allowed.size() > MANY_TOUCHES) {
             byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
-        return new RoundActions(actions, rationed.deferred());
+        BitSet deferred = rationed.deferred();
+        if (state.isSince(Version.THIRD)) {
+            deferLateBallots(events, new LateBallots(state, timeMillis), deferred);
+        }
+        return new RoundActions(actions, deferred);
+    }
+
+    /** It reads only the polls of ballots that the ration allows. */
+    private static void deferLateBallots(List<CheckedEvent> events, LateBallots late, BitSet deferred) {
+        int place = 0;
+        for (CheckedEvent event : events) {
+            for (Action action : event.actions()) {
+                if (!deferred.get(place) && late.mustWait(action, event.timeMillis())) {
+                    deferred.set(place);
+                }
+                place++;
+            }
+        }
     }
 
     /** Their roles are about to be read. */

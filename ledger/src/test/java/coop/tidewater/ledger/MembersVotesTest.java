@@ -26,6 +26,7 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.PollKey;
@@ -79,6 +80,52 @@ class MembersVotesTest {
         town.pass(1);
         assertThat(vote(6, poll, 1)).isEqualTo(Verdict.POLL_CLOSED);
         assertThat(poll(poll).count()).isEqualTo(new Poll.Count(3, List.of(1L, 0L, 2L), false));
+    }
+
+    @Test
+    void aBallotThatWasCarriedAfterTheCloseIsNotCountedByABlockThatLags() {
+        assertThat(verdictOnABallotAfterTheClose(0)).isEqualTo(Verdict.POLL_CLOSED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-core2-1: only its carrier's clock shows that it is late",
+            withExceptions = AssertionError.class)
+    void norIfItsCarrierLiesAboutTheTime() {
+        assertThat(verdictOnABallotAfterTheClose(5_000)).isEqualTo(Verdict.POLL_CLOSED);
+    }
+
+    @Test
+    void aFastClockHoldsBackOnlyItsOwnCopyOfABallot() {
+        Action ballot = ballotInANewPoll();
+
+        orderCarriedLater(ballot, HOUR_MILLIS);
+        assertThat(ledger.receipt(ballot.id())).isEmpty();
+        orderCarriedLater(ballot, HOUR_MILLIS - 1);
+
+        assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
+                .isEqualTo(DONE);
+    }
+
+    private Verdict verdictOnABallotAfterTheClose(long backdatedMillis) {
+        Action ballot = ballotInANewPoll();
+        town.pass(HOUR_MILLIS - 5_000);
+        orderCarriedLater(ballot, 5_000 - backdatedMillis);
+        town.pass(5_000);
+        town.order(ledger, ballot);
+        return ledger.receipt(ballot.id()).orElseThrow().outcome().verdict();
+    }
+
+    private Action ballotInANewPoll() {
+        long roll = draw(3, 4);
+        return town.action(3, new Operation.CastBallot(SPACE, open(roll), roll, List.of(0)));
+    }
+
+    private void orderCarriedLater(Action action, long millis) {
+        town.pass(millis);
+        Event event = town.event(ledger.committee(), 0, ledger.applied().nextRound(), action.toItem());
+        town.pass(-millis);
+        ledger.certify(Town.certified(town.apply(ledger, List.of(CheckedEvent.of(event, ledger.committee())))));
     }
 
     @Test
