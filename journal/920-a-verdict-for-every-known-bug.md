@@ -19,7 +19,7 @@ Most that were not examined stand under [Limits](../docs/GUARANTEES.md#limits). 
 The browser test of news covers k-36, and `LostSnapshotTest` k-65.
 
 **Without an expected failure** are most of the last row, k-10, 39, 42, 71, 72, 82, 83 and 87, and what is left of storage-1 (a ledger's disk that hangs alone), operate3-3 (a key that is made while its node is stopped), attack3-2 (a disk that is cloned after that command), core2-1, core3-1, core3-2, operate3-2, k-38, k-56 and k-106. So k-104, which is that very gap, stays open.
-The failing seeds that were traced have their causes mended, but 3019318 is only partly explained, and the 50,000 fresh seeds have not run (k-103).
+The failing seeds that were traced have their causes mended, but the 50,000 fresh seeds have not run (k-103).
 
 **The model of debts does not agree on 10,000 fresh seeds.** In seed 1003398, "an ended mandate leaves another sum owed". A rent had been cancelled twice in one month under one name, with a full quota. Whether the ledger or the model is wrong was not examined, and other seeds may fail too.
 

@@ -14,4 +14,20 @@ While it is behind in either way, repeats are refused as reads are, and that tim
 
 **Tests.** Two cases of `RetryStormTest`, which has the real door in simulated time. Both were seen to fail without the fix.
 
+**On real nodes.** Four cold nodes shared three cores, and the runner had three. The fixed client sent 5,000 actions a second for 15 s, and then 800. One run each, on a machine with other work.
+
+| Median wait of the actions that were due in seconds | 0 to 15 | to 30 | to 45 | to 60 | to 75 | The p99 of all | The reads' p99 |
+|---|---|---|---|---|---|---|---|
+| Before, s | 11.3 | 20.6 | 12.9 | 2.2 | 0.2 | 23.6 | 28.7 |
+| After | 5.5 | 1.5 | 0.5 | 0.4 | 0.3 | 9.6 | 22.2 |
+
+An earlier pair, with a first form of the fix and a simulation on the same cores, had p99s of 35.9 and 10.3 s.
+
+**Cost, and the worse runs.** In an overload a gateway's reads now wait for its actions. In another set-up each node had a core and the runner two, at 8,000 and then 2,000 a second, and clients gave up after 45 s.
+Before, 13,370 reads were given up, and the load was not caught up with until second 85. With the first form that was second 60, but 68,972 reads were given up. A second, shorter run gave up 97,028, and 3,707 actions.
+There the runner itself had fallen behind with its retries, and left the answers in its sockets for seconds. A client that retries faster than it can read stays slow, whatever the node does.
+
+**k-53 and k-99** were not rerun, since they take 16 to 32 cores. In [824](824-what-a-backlog-waits-for.md) the queue also stood at the doors, and most of the intake was for copies of applied actions, which is the second cause here.
+In [886](886-one-node-of-300-on-a-starved-host.md) the node had cores to spare and the runner called itself a bottleneck, as in the worse runs. Both stay open, and neither has a test, which would have to be timed.
+
 **A wrong guess** was that the refusals themselves are the unsent bytes. Each takes about eight.

@@ -2,32 +2,17 @@ package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.archive.ArchiveSource;
-import coop.tidewater.node.api.fair.IoThread;
-import coop.tidewater.node.api.privacy.Privacy;
-import coop.tidewater.node.api.privacy.Visitor;
-import coop.tidewater.node.api.request.DoorClock;
-import coop.tidewater.node.api.request.Responder;
 import coop.tidewater.node.api.request.Ticket;
 import coop.tidewater.node.api.session.Caller;
-import coop.tidewater.node.api.session.ClientDoor;
-import coop.tidewater.node.api.session.ClientWire;
-import coop.tidewater.node.api.session.Conversation;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
-import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.proof.Query;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +23,8 @@ class RetryStormTest {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final ScriptedNode node = new ScriptedNode();
-    private final Gateway gateway = new Gateway(node);
+    private final OneThreadDoor door = new OneThreadDoor(node);
+    private final Gateway gateway = new Gateway();
 
     RetryStormTest() throws IOException {}
 
@@ -57,7 +43,7 @@ class RetryStormTest {
         gateway.awaitAnswers();
 
         assertThat(node.submitted).hasSize(100);
-        assertThat(gateway.nowNanos).isLessThan(RETRY_NANOS);
+        assertThat(door.nowNanos).isLessThan(RETRY_NANOS);
         assertThat(gateway.ask(READ)).singleElement().isInstanceOf(Response.Value.class);
     }
 
@@ -79,7 +65,7 @@ class RetryStormTest {
 
         gateway.unsentBytes = 600 << 10;
         for (int i = 0; i < 10; i++) {
-            gateway.nowNanos += RETRY_NANOS;
+            door.nowNanos += RETRY_NANOS;
             gateway.send(List.of(new Request.Submit(node.payment(0).toItem())));
             assertThat(gateway.ask(repeat)).singleElement().isInstanceOf(Problem.class);
         }
@@ -88,30 +74,12 @@ class RetryStormTest {
         assertThat(gateway.ask(repeat)).singleElement().isInstanceOf(Response.Receipted.class);
     }
 
-    /** The connection, and the one thread that does all of the door's work. */
-    private static final class Gateway implements IoThread, ClientWire, Responder {
-        private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final class Gateway extends OneThreadDoor.Wire {
         private final List<Response> answers = new ArrayList<>();
-        final Caller caller;
-        long nowNanos;
-        long unsentBytes;
+        private final Caller caller = door.connect(this);
 
-        Gateway(ScriptedNode node) {
-            node.clock = clock();
-            Executor thread = this::post;
-            var door = new ClientDoor(
-                    node.ledger,
-                    node,
-                    Privacy.OPEN,
-                    ApiBudget.withAnyUplink(),
-                    new ClientDoor.Workers(
-                            this, thread, thread, thread, thread, thread, thread, 1, Ed25519Verifier.ONE_BY_ONE),
-                    _ -> ArchiveSource.NONE,
-                    new PrometheusRegistry());
-            caller = door.newCaller(InetAddress.getLoopbackAddress(), this);
-            caller.begin(new Conversation(this, false, Visitor.TRUSTED, _ -> Visitor.TRUSTED));
+        Gateway() {
             caller.source().earned(1_000, 0);
-            caller.connected();
         }
 
         void send(List<Request> requests) {
@@ -130,71 +98,14 @@ class RetryStormTest {
 
         List<Response> awaitAnswers() {
             answers.clear();
-            while (!tasks.isEmpty()) {
-                tasks.remove().run();
-            }
+            door.runUntilIdle();
             return List.copyOf(answers);
         }
 
         @Override
         public void write(Ticket ticket, Response response) {
             answers.add(response);
-            nowNanos += response instanceof Response.Proved ? TimeUnit.MILLISECONDS.toNanos(1) : 0;
+            door.nowNanos += response instanceof Response.Proved ? TimeUnit.MILLISECONDS.toNanos(1) : 0;
         }
-
-        @Override
-        public void post(Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public void postAfter(long delayNanos, Runnable task) {
-            post(task);
-        }
-
-        @Override
-        public boolean isCurrent() {
-            return true;
-        }
-
-        @Override
-        public DoorClock clock() {
-            return () -> nowNanos;
-        }
-
-        @Override
-        public long unsentBytes() {
-            return unsentBytes;
-        }
-
-        @Override
-        public long unreadBytes() {
-            return 0;
-        }
-
-        @Override
-        public long partialBytes() {
-            return 0;
-        }
-
-        @Override
-        public void fail(RuntimeException cause) {
-            throw cause;
-        }
-
-        @Override
-        public void decodeNext() {}
-
-        @Override
-        public void setReading(boolean reads) {}
-
-        @Override
-        public void prepay(long bytes) {}
-
-        @Override
-        public void flush() {}
-
-        @Override
-        public void abort() {}
     }
 }

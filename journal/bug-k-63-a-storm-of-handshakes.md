@@ -1,0 +1,18 @@
+# k-63: A stall starts a storm of TLS handshakes that lasts as long as the load
+
+Open. **Found by** the benchmarks ([433](433-hedges-that-keep-up-a-queue.md)).
+
+**Reproduced.** Four real nodes with 0.75 of a core each, `phones.json` with 50,000 members and the library, at 300 and then 500 actions a second. The cold start was stall enough: they never got beyond 230 a second.
+No run showed what those nodes can carry without a storm.
+
+**One cause.** A connection needs several turns, and each waits behind all newcomers. So the queue fills with half-done handshakes, whose devices meanwhile open more.
+
+| Tried, one run each. Neither was kept | The model after a stall of 5 s | Given up on real nodes, of 33,848 |
+|---|---|---|
+| As it is | Waits of 40 s and more, to the end | 12,817 |
+| A newcomer begins with a debt of 1 to 4 ms in the fair queues, so that begun handshakes go first | Level after 9 to 12 s | 18,038 |
+| Also hang up on a first flight that has waited 1 s, and give the handshakes' threads the usual priority | Not run | 13,984, and 320 a second in the end |
+
+So that is not the only cause. The runner had run out of sockets in all three runs, and may have been one.
+
+**Test.** `HandshakeStormTest.andOneOfFiveSeconds`, expected to fail. It has the real door's queues in simulated time, and requests in place of TLS.
