@@ -1,10 +1,9 @@
-# k-71 and others: Thefts, leaks and floods that stay
+# k-72 and others: Thefts, leaks and floods that stay
 
 All were known from earlier reviews and tests. What follows was reasoned, and no fix was run. [load-15](load-15-a-steward-spends-the-coops-budget.md) has k-78, and [k-81](bug-k-81-a-leaving-key-read-on.md) and [k-83, 86, 92 and 95](bug-k-86-crowded-blocks-and-small-leaks.md) have their own entries.
 
 | Id | What stays | Why |
 |---|---|---|
-| k-71 | A third of the nodes can spend from any account, unless `checking = all` | Its one measurement, on [older code](362-the-benchmarks-up-to-b8db2d5.md), did not hold the peak on four cores. Today's would take 3.4 by calculation. No quiet machine was free to measure it |
 | k-72 | Whoever serves the page can sign as the member | No fix is possible in the page, since that host would serve the fix too |
 | k-77 | A past roster's keys can certify a false history | No fix is possible for a client that knows only the genesis |
 | k-82 | Without TLS an eavesdropper reads along | A browser needs a certificate that a node cannot make for itself. The Java library could pin the node's key, which would be a new feature |

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -34,7 +35,7 @@ class CollusionTest {
 
     @Test
     void aNodeThatFindsAForgeryAmongWhatItTrustsHaltsAndSaysWhy(@TempDir Path folder) throws Exception {
-        try (var network = new TestNetwork(folder, 4);
+        try (var network = new TestNetwork(folder, 4, Map.of("checking", "shared"));
                 var unsuspecting = start(network, FORGER, forger());
                 var _ = start(network, ACCOMPLICE, accomplice())) {
             network.start(0, HONEST);
@@ -59,6 +60,21 @@ class CollusionTest {
                 Thread.sleep(100);
             }
             assertThat(unsuspecting.status().reason()).contains("vouched for a forged signature");
+        }
+    }
+
+    @Test
+    void byDefaultANodeTakesNobodysWordForASignature(@TempDir Path folder) throws Exception {
+        try (var network = new TestNetwork(folder, 4);
+                var _ = start(network, FORGER, forger())) {
+            network.start(0, HONEST, ACCOMPLICE);
+            for (int turn = 0; turn < 20; turn++) {
+                network.insist(HONEST, node -> node.submit(network.nextPayment()))
+                        .join();
+                carry(network, 10, bytes -> bytes);
+            }
+            assertThat(metric(network, "commons_replica_total{what=\"items_trusted\"}"))
+                    .isZero();
         }
     }
 

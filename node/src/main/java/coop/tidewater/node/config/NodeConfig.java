@@ -83,10 +83,9 @@ public record NodeConfig(
                 settings.optional("dial-from", InetAddress::ofLiteral),
                 detoursIn(settings),
                 settings.optional("uplink-megabits", wholeNumber(1, 1_000_000)).orElse(DEFAULT_UPLINK_MEGABITS),
-                // "all" has this node spot a forged signature even if a third of the nodes vouch for it. It is off
-                // because it does not hold the peak: 3.96 cores and p99 2,867 ms, against 3.09 and 1,245 (journal 362).
-                // Turn it on with cores to spare, or to guard against more liars than the bound. Journal 007.
-                settings.optional("checking", NodeConfig::isShared).orElse(true),
+                // "shared" saves 0.4 of a core at the peak. It is off because a third of the nodes could then vouch for
+                // a forged payment. Turn it on if the cores cannot hold the peak. Journal 007, and bug k-71.
+                settings.optional("checking", NodeConfig::isShared).orElse(false),
                 // A pace of 4 ms took four nodes' p50 from 134 ms to 52, for 0.3 of a core more. It is off because a
                 // pause of a quarter of a second then leaves a node behind, and a wide area gains nothing. Set it, on
                 // all nodes alike, for a few nodes on one site with cores to spare. Journal 423.

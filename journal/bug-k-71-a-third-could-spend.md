@@ -1,0 +1,21 @@
+# k-71: A third of the nodes could spend from any account
+
+**Found by** reading. It was a stated limit of the default.
+
+**Cause.** Nodes shared the checking of members' signatures, and trusted what more than a third had vouched for.
+
+**Fix.** `checking = all` is the default. It had been left off because [older code](362-the-benchmarks-up-to-b8db2d5.md) needed 3.96 cores with it. The batch verifier came later, and nobody had measured again.
+
+**Cost.** One real node of 300, on four cores of a quiet machine, in turn with version 2:
+
+    ./commons bench workloads/peak.json --nodes 300 --real-nodes 1 --node-cores 4 --wan --state-gb 0.2 --time-factor 0.4
+
+| | Cores | p50 / p99, ms | Seconds that the host kept back |
+|---|---|---|---|
+| `320b110c`, shared | 2.39; 2.65; 2.55 | 623 / 1,049; 664 / 1,262; 647 / 1,270 | 1; 22; 8 |
+| `087eb9b3` with this fix | 2.80; 2.80; 3.13 | 627 / 1,221; 623 / 995; 672 / 1,425 | 1; 2; 48 |
+
+Each run receipted all 2,046,788 actions and kept every promise. The calmest runs differ by 0.4 of a core. We had calculated 3.4 cores, which was too gloomy.
+The other 299 are simulated, so this does not show a whole network that checks everything, or one in an overload.
+
+**Test.** `CollusionTest.byDefaultANodeTakesNobodysWordForASignature`, seen to fail. That class's test of spot checks now sets `checking = shared`.
