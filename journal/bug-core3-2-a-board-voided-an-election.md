@@ -8,7 +8,7 @@
 
 Comparing with the present bylaws would not do, because the board could seat itself and then amend them.
 
-**Left.** If the bylaws changed between the two calls, seating the first still voids the second. That happens before the second closes, and the members can call another at once.
+**Left.** If the bylaws changed between the two calls, seating the first still voids the second. That happens before the second closes, and the members of the first roll, which the seating restores, can call another at once.
 
 No rule can mend that. Take the actions: an election is won under one roll, the sitting board adopts another, an election is called under that, and the first is seated. If the first slate is the board's friends and the second roll has the newcomers, the second election should stand. If the first slate is the members' and the second roll has the board's puppets, it must fall. The ledger sees the same in both. Sparing only a slate that is the sitting board would cost that board one more name on its slate. `anEarlierVictoryVoidsNoElectionUnderANewerRoll` is expected to fail.
 

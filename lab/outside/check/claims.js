@@ -94,7 +94,7 @@ export class Claims {
   change(own, { deed, party, name, slot, amount, dueDay }, actionId, time) {
     const [asCreditor, asDebtor] = [{ creditor: own, debtor: party, name }, { creditor: party, debtor: own, name }];
     const today = Math.floor(time / DAY_MILLIS);
-    const writing = (objections, claim) => ({ objections, effect: () => claim && this.write(claim) });
+    const writing = (objections, claim, isMade) => ({ objections, isMade, effect: () => claim && this.write(claim) });
     if (deed === 'bill') {
       const offers = this.#allOpen().filter(({ creditor, debtor, consent }) => creditor === own && debtor === party && consent === OFFERED);
       const secret = 1 + (parseInt(sha256(fromHex(actionId)).slice(0, 8), 16) % (2 ** 20 - 1));
@@ -106,7 +106,7 @@ export class Claims {
     if (deed === 'forgive') {
       const claim = this.open(asCreditor, time).find((each) => each.slot === slot);
       const isUnconfirmed = claim && this.#mandateOf(asCreditor)?.isHeld && !this.#slots(asCreditor).has(slot);
-      return writing({ 'no such claim': !claim, 'mandate held': isUnconfirmed, 'beyond claim': amount > claim?.amount - claim?.paid, 'unfit change': amount < claim?.forgiven }, claim && { ...claim, forgiven: amount });
+      return writing({ 'no such claim': !claim, 'mandate held': isUnconfirmed, 'beyond claim': amount > claim?.amount - claim?.paid, 'unfit change': amount < claim?.forgiven }, claim && { ...claim, forgiven: amount }, amount === claim?.forgiven);
     }
     const known = this.#slots(asDebtor).get(slot);
     if (deed === 'refund') {
@@ -117,7 +117,7 @@ export class Claims {
       );
     }
     const consent = deed === 'accept' ? ACCEPTED : DECLINED;
-    return writing({ 'no such claim': !(known?.amount === amount && isOpen(known) && [OFFERED, consent].includes(known.consent)) }, known && { ...known, consent });
+    return writing({ 'no such claim': !(known?.amount === amount && isOpen(known) && [OFFERED, consent].includes(known.consent)) }, known && { ...known, consent }, known?.consent === consent);
   }
 
   write(claim) {

@@ -382,6 +382,23 @@ class ClaimsTest {
     }
 
     @Test
+    void anOfficerWhoAgreesAfterTheQuorumLeavesNoVote() {
+        perform(
+                DEBTOR,
+                new Operation.Vote(DEBTOR, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(5, 6, 7), 2))));
+        bill(DEBTOR, "Flour", 30);
+        perform(DEBTOR, new Operation.ChangeClaim(DEBTOR, ClaimChange.bill(FRIEND, "Bread", 20, 0)));
+
+        for (ClaimChange change : List.of(
+                ClaimChange.accept(CREDITOR, "Flour", 30), ClaimChange.forgive(FRIEND, "Bread", ClaimKey.INVOICE, 5))) {
+            assertThat(Stream.of(5L, 6L, 7L, DEBTOR)
+                            .map(signer -> perform(signer, new Operation.ChangeClaim(DEBTOR, change))))
+                    .containsExactly(APPROVED, DONE, DONE, Verdict.NO_VOTE);
+        }
+        assertThat(account(DEBTOR).accessAt(0).votes()).isEmpty();
+    }
+
+    @Test
     void aTreasuryPaysEqualPartsAndMonthsEachOnceByWhatIsLeft() {
         perform(
                 DEBTOR,

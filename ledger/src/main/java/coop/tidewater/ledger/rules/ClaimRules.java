@@ -24,8 +24,16 @@ final class ClaimRules {
     private final AccessRules accessRules;
     private final long timeMillis;
 
-    /** What a change would come to. Officers vote only on one that could be made. */
-    private record Plan(Verdict verdict, Runnable effect) {
+    /** What a change would come to. Officers vote only on one that could be made, and is not made already. */
+    private record Plan(Verdict verdict, Runnable effect, boolean isMade) {
+        Plan(Verdict verdict, Runnable effect) {
+            this(verdict, effect, false);
+        }
+
+        Plan madeIf(boolean holds) {
+            return new Plan(verdict, effect, holds);
+        }
+
         static Plan refused(Verdict verdict) {
             return new Plan(verdict, () -> {});
         }
@@ -58,12 +66,22 @@ final class ClaimRules {
         Verdict verdict = plan.verdict == Verdict.DONE
                         && access.board().areOfficers()
                         && change.deed().concedes()
-                ? accessRules.approve(signer, number, new Motion.OfClaim(change))
+                ? approve(signer, number, new Motion.OfClaim(change), plan)
                 : plan.verdict;
         if (verdict == Verdict.DONE) {
             plan.effect.run();
         }
         return verdict;
+    }
+
+    /** A vote after the quorum would keep one of the officer's places for ever. */
+    private Verdict approve(ActingAccount officer, long treasury, Motion motion, Plan plan) {
+        if (plan.isMade && debts.records().isSince(Version.THIRD)) {
+            return accessRules.voterOf(officer).vote(treasury, motion).verdict() == Verdict.NO_VOTE
+                    ? Verdict.NO_VOTE
+                    : Verdict.DONE;
+        }
+        return accessRules.approve(officer, treasury, motion);
     }
 
     private Plan plan(long own, ClaimChange change, Hash actionId) {
@@ -108,7 +126,8 @@ final class ClaimRules {
                 .filter(invoice -> invoice.amount() == answer.amount())
                 .filter(invoice -> invoice.isOpen()
                         && (invoice.consent() == Claim.Consent.OFFERED || invoice.consent() == consent))
-                .map(invoice -> putting(answer.party(), key, invoice.withConsent(consent)))
+                .map(invoice -> putting(answer.party(), key, invoice.withConsent(consent))
+                        .madeIf(invoice.consent() == consent))
                 .orElseGet(() -> Plan.refused(Verdict.NO_SUCH_CLAIM));
     }
 
@@ -140,7 +159,9 @@ final class ClaimRules {
         if (inAll > claim.amount() - claim.paid()) {
             return Plan.refused(Verdict.BEYOND_CLAIM);
         }
-        return inAll < claim.forgiven() ? Plan.refused(Verdict.UNFIT_CHANGE) : write.apply(claim.withForgiven(inAll));
+        return inAll < claim.forgiven()
+                ? Plan.refused(Verdict.UNFIT_CHANGE)
+                : write.apply(claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven());
     }
 
     /** An invoice has one refund, which can be raised. */
