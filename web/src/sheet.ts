@@ -78,8 +78,10 @@ export async function registerOfSheet(file: Uint8Array, unit: Unit, dialect: Dia
   return { headings, rows };
 }
 
+const wordsOf = (name: string) => ` ${name.toLowerCase().replaceAll(",", " ")} `;
+
 function wholeName(first: string, name: string, last: string): string {
-  const holds = (part: string) => ` ${name} `.includes(` ${part} `);
+  const holds = (part: string) => wordsOf(name).includes(wordsOf(part));
   const whole = `${holds(first) && name !== first ? "" : first} ${name} ${holds(last) ? "" : last}`
     .trim()
     .normalize("NFC");

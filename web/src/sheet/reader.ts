@@ -12,6 +12,10 @@ const TOTAL = /^((grand |sub-?)?totals?|sum|summe|gesamt):?$/i;
 const LIKE_A_TOTAL = /\b((sub)?tota(a?l|ux)|gesamt|(sum|summ[ae]|suma|somm[ae])\b)/i;
 /** With fewer rows above it, a balance is too often their sum by chance. */
 const ROWS_OF_A_TELLING_SUM = 3;
+/** Such as an average. */
+const FIGURES_BELOW_A_SUM = 2;
+const MAY_BE_A_WRONG_TOTAL =
+  "it may be a total, but is not the sum of the rows above: correct it if it is one, and otherwise move it up";
 const COULD_BE_A_TOTAL =
   "its balance is the sum of the rows above: call it Total if it is one, and otherwise move it up";
 
@@ -167,6 +171,7 @@ class Body<Name extends string> {
   #first: { readonly line: SheetLine; readonly amount: bigint } | undefined;
   /** Why the sheet is refused if it ends here. */
   #doubt = "";
+  #endOfFooter = 0;
   #isRagged = false;
   #hasSoughtMark = false;
   #lineOfSplitNumber: SheetLine | undefined;
@@ -312,8 +317,12 @@ class Body<Name extends string> {
       demand(!line.cells.some(saysTotal), "it is called a total, but has a name too: remove one of the two");
       const isASum = [this.#sum, this.#sum - this.#sumAtLastTotal].includes(amount);
       demand(!(isASum && isLikeATotal(line)), COULD_BE_A_TOTAL);
-      this.#doubt =
-        isASum && this.#rowsWithAmounts >= ROWS_OF_A_TELLING_SUM ? `line ${line.number}: ${COULD_BE_A_TOTAL}` : "";
+      if (isASum && this.#rowsWithAmounts >= ROWS_OF_A_TELLING_SUM) {
+        this.#doubt = `line ${line.number}: ${COULD_BE_A_TOTAL}`;
+        this.#endOfFooter = this.#rowsWithAmounts + FIGURES_BELOW_A_SUM;
+      } else if (this.#rowsWithAmounts > this.#endOfFooter) {
+        this.#doubt = isLikeATotal(line) ? `line ${line.number}: ${MAY_BE_A_WRONG_TOTAL}` : "";
+      }
       this.#first ??= { line, amount };
     }
     if (this.#hasTotal)

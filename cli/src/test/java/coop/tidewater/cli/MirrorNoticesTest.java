@@ -227,6 +227,9 @@ class MirrorNoticesTest {
                             .map(call -> call.headers.getFirst("authorization"))
                             .distinct())
                     .hasSize(2);
+            assertThat(network.fails("mirror --account bob --once --to @other.db " + both.replace("audit", "books")))
+                    .contains("only in their passwords")
+                    .doesNotContain(":two");
         }
     }
 

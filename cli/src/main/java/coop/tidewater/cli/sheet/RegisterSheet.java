@@ -18,6 +18,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -74,7 +75,11 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
     }
 
     private static boolean holds(String name, String part) {
-        return (" " + name + " ").contains(" " + part + " ");
+        return wordsOf(name).contains(wordsOf(part));
+    }
+
+    private static String wordsOf(String name) {
+        return " " + name.toLowerCase(Locale.ROOT).replace(',', ' ') + " ";
     }
 
     /** The links are secrets, so only its owner can read the file. Word processors need the byte order mark. */

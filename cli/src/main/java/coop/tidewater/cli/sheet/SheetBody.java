@@ -27,6 +27,11 @@ final class SheetBody {
     /** With fewer rows above it, a balance is too often their sum by chance. */
     private static final int ROWS_OF_A_TELLING_SUM = 3;
 
+    /** Such as an average. */
+    private static final int FIGURES_BELOW_A_SUM = 2;
+
+    private static final String MAY_BE_A_WRONG_TOTAL =
+            "it may be a total, but is not the sum of the rows above: correct it if it is one, and otherwise move it up";
     private static final String COULD_BE_A_TOTAL =
             "its balance is the sum of the rows above: call it Total if it is one, and otherwise move it up";
 
@@ -51,6 +56,8 @@ final class SheetBody {
 
     /** Why the sheet is refused if it ends here. */
     private Optional<String> doubt = Optional.empty();
+
+    private long endOfFooter;
 
     private boolean isRagged;
     private boolean hasSoughtMark;
@@ -169,8 +176,13 @@ final class SheetBody {
                     "it is called a total, but has a name too: remove one of the two");
             boolean isASum = amount == sum || amount == sum - sumAtLastTotal;
             require(!(isASum && isLikeATotal(line)), COULD_BE_A_TOTAL);
-            doubt = Optional.of("line " + line.number() + ": " + COULD_BE_A_TOTAL)
-                    .filter(_ -> isASum && rowsWithAmounts >= ROWS_OF_A_TELLING_SUM);
+            if (isASum && rowsWithAmounts >= ROWS_OF_A_TELLING_SUM) {
+                doubt = Optional.of("line " + line.number() + ": " + COULD_BE_A_TOTAL);
+                endOfFooter = rowsWithAmounts + FIGURES_BELOW_A_SUM;
+            } else if (rowsWithAmounts > endOfFooter) {
+                doubt = Optional.of("line " + line.number() + ": " + MAY_BE_A_WRONG_TOTAL)
+                        .filter(_ -> isLikeATotal(line));
+            }
             if (firstWithAmount.isEmpty()) {
                 firstWithAmount = Optional.of(line);
                 firstAmount = amount;

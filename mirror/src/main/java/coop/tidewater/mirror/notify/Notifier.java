@@ -31,7 +31,11 @@ public final class Notifier implements AutoCloseable {
     public Notifier(
             LedgerClient client, Path folder, List<String> webhooks, Optional<Push> push, Consumer<Exception> onTrouble)
             throws IOException {
-        this.webhooks = webhooks.stream().map(Webhook::parse).toList();
+        this.webhooks = webhooks.stream().distinct().map(Webhook::parse).toList();
+        if (this.webhooks.stream().map(Webhook::name).distinct().count() < this.webhooks.size()) {
+            throw new IllegalArgumentException(
+                    "two webhooks differ only in their passwords. End one with a mark such as #second, which is not sent");
+        }
         this.push = push;
         this.onTrouble = onTrouble;
         this.keys = new NoticeKeys(folder);
