@@ -7,7 +7,7 @@
 | Option | |
 |---|---|
 | Start with the keys that the ledger's roster seats | A node that was down during the vote would keep to keys that no peer answers |
-| **Start with the new keys, and try the others while cut off** | `KeyChoice`. It goes to the old keys after 10 s, and from then on changes once a minute until it has peers |
+| **Start with the new keys, and try the others while cut off** | `KeyChoice`. It goes to the old keys after 10 s, and [goes on changing](bug-operate4-5-a-change-of-keys-stalls-the-network.md) until it has peers |
 
 Once its roster seats the new keys, the node starts again with them by itself. When it may take former keys is in [attack3-2](bug-attack3-2-a-copy-took-the-old-key.md).
 

@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 final class KeyChoice {
     private static final long FIRST_PATIENCE_MILLIS = 10_000;
-    private static final long PATIENCE_MILLIS = 60_000;
+    private static final long MAX_PATIENCE_MILLIS = 60_000;
 
     private final NodeConfig config;
     private Path chosen;
@@ -29,6 +29,7 @@ final class KeyChoice {
 
     private boolean isNoted;
     private long patienceMillis = FIRST_PATIENCE_MILLIS;
+    private long linkedSinceMillis = Long.MAX_VALUE;
     private long lookMillis = Long.MAX_VALUE;
 
     KeyChoice(NodeConfig config) {
@@ -44,12 +45,17 @@ final class KeyChoice {
     boolean changes(NodeKeys running, Roster roster, int peers, long nowMillis) {
         boolean isSeated = running.haveASeatIn(roster);
         if (isSeated && peers > roster.tolerated()) {
-            lookMillis = Long.MAX_VALUE;
-            patienceMillis = FIRST_PATIENCE_MILLIS;
+            linkedSinceMillis = Math.min(linkedSinceMillis, nowMillis);
+            // Peers that have lost their way link to any key, for a few seconds each time.
+            if (nowMillis - linkedSinceMillis >= FIRST_PATIENCE_MILLIS) {
+                lookMillis = Long.MAX_VALUE;
+                patienceMillis = FIRST_PATIENCE_MILLIS;
+            }
             isNoted = isNoted || note(running);
             return false;
         }
-        lookMillis = Math.min(lookMillis, nowMillis + (isSeated ? PATIENCE_MILLIS : patienceMillis));
+        linkedSinceMillis = Long.MAX_VALUE;
+        lookMillis = Math.min(lookMillis, nowMillis + patienceMillis);
         if (nowMillis < lookMillis) {
             return false;
         }
@@ -60,7 +66,7 @@ final class KeyChoice {
             tried.remove(file);
             tried.add(file);
             isNoted = false;
-            patienceMillis = PATIENCE_MILLIS;
+            patienceMillis = Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS);
         });
         return other.isPresent();
     }

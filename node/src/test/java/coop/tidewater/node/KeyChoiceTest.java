@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,6 +125,19 @@ class KeyChoiceTest {
 
         assertThat(Stream.generate(() -> nextKeys(founders, 0)).limit(3))
                 .containsExactlyInAnyOrder(retired, present, proposed);
+    }
+
+    /** Its peers hung up before it had the block, and in their stall they keep taking it for a guide. */
+    @Test
+    void oneThatIsCutOffByTheVoteItselfChangesOverInSeconds() {
+        runHereOnTheOldKeys();
+        NodeKeys running = NodeKeys.read(retired);
+
+        assertThat(IntStream.rangeClosed(1, 15)
+                        .anyMatch(second ->
+                                choice.changes(running, beforeTheVote, second % 3 == 0 ? 2 : 0, 1000L * second)))
+                .isTrue();
+        assertThat(choice.config().keyFile()).isEqualTo(present);
     }
 
     private void runHereOnTheOldKeys() {
