@@ -1,10 +1,9 @@
 # k-11, k-10, k-55, k-57 and k-61: what a rescue and the move still leave to people
 
-All five were found by reading the journal. None is mended.
+All five were found by reading the journal.
 
-**k-11. The page lists only 500 lost lines, and an outbox resends only about 200 lost actions.** A late disk may hold more, but a device cannot reach it, and can name only what it kept. Keeping every receipt needs a
-store that can be listed, since today's one note is written anew for each. That was not built. An older lost transfer can be repeated by hand, and the outbox lets it through. `web/test/receipt-book.test.ts` shows it, and
-is expected to fail.
+**k-11. The page lists only 500 lost lines, and an outbox resends only about 200 lost actions.** The outbox is mended. Its one note was written anew for each receipt, and so dropped the oldest. It now moves them to pages, and after a rescue reads those back to the first that has a receipt which still holds.
+That takes about 1 kB for each action, for good. `web/test/receipt-book.test.ts` was seen to fail without it. The page still keeps 500 lines of the statement, so it cannot name older payments *to* the member that were lost.
 
 **k-10** has [its own entry](bug-k-10-lines-behind-a-gap.md).
 

@@ -7,6 +7,7 @@ import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { queries } from "./queries.ts";
 import { sorts } from "./sorts.ts";
+import { toHex } from "./wire.ts";
 
 /** The fields of operations, at any depth, that hold such numbers. */
 const FIELDS = {
@@ -23,22 +24,23 @@ function numbersIn(value: unknown, fields: readonly string[], isWanted = false):
   return Object.entries(value).flatMap(([name, part]) => numbersIn(part, fields, fields.includes(name)));
 }
 
-/** Whether all that the operation names is proved to have been there before the last rescue. */
+/** Whether all that the operation names is proved to have been there before any rescue. */
 export async function namesOnlyOlderThings(client: Client, operation: Operation, trying: Trying): Promise<boolean> {
   const [now] = await client.readNewest([queries.governance()], trying);
-  const restart = client.lastRestart();
+  // Any of them may be the one that gave the action up.
+  const restart = client.verifier.restartsFrom(0n)[0];
   if (!now?.value || !restart || now.position < restart.position) return false;
   // Each thing that was made since has taken a position.
   const older = (count: bigint, position = now.position) => count - (position - restart.position);
   const areBelow = (limit: bigint, fields: readonly string[]) => numbersIn(operation, fields).every((n) => n < limit);
 
   const { accounts, spaces, posts } = now.answer.proof.summary;
-  // An operator's account is opened only as an epoch ends. The founders' come after those of all founding members.
-  const operators = now.value.roster.epoch === restart.epoch + 1n ? now.value.operators : [];
-  const oldAccounts = operators.reduce(
-    (most, { account }) => (account < most ? most : account + 1n),
-    older(accounts.count),
-  );
+  // The founders' operators come after all founding members.
+  const founders = new Map(client.verifier.roster(0n).seats.map(({ id, operatorKey }) => [id, toHex(operatorKey)]));
+  const remaining = now.value.roster.seats.filter(({ id, operatorKey }) => founders.get(id) === toHex(operatorKey));
+  const operators = now.value.operators.filter(({ seatId }) => remaining.some(({ id }) => id === seatId));
+  const [first = -1n] = operators.map(({ account }) => account).sort((one, other) => Number(one - other));
+  const oldAccounts = first < older(accounts.count) ? older(accounts.count) : first + 1n;
   if (!areBelow(oldAccounts, FIELDS.accounts)) return false;
   if (!areBelow(older(spaces.count), FIELDS.spaces) || !areBelow(older(posts.count), FIELDS.posts)) return false;
 

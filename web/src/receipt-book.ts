@@ -4,6 +4,7 @@ import { Operation } from "./actions.ts";
 import { CertifiedHeader } from "./blocks.ts";
 import { claimCodeIn } from "./claims.ts";
 import type { Client } from "./client.ts";
+import { labelledHash } from "./crypto.ts";
 import { pause } from "./failover.ts";
 import { commitmentOf, Opening } from "./opening.ts";
 import { Entry, meaningOf, Receipt } from "./receipts.ts";
@@ -21,8 +22,10 @@ export interface Paid {
 }
 
 const NEWEST = "newest-receipts";
-/** Some 200 payments. A rescue gives up the newest blocks, and the note is written anew for each receipt. */
+/** Some 200 payments. That note is written anew for each receipt, so the older half then moves to a page of its own. */
 const MAX_NEWEST_CHARACTERS = 1 << 18;
+/** It lists the names of those pages. */
+const PAGES = "receipt-pages";
 
 /** A transfer is remembered for good, since nothing shows that the member has seen its receipt. */
 export class ReceiptBook {
@@ -42,10 +45,11 @@ export class ReceiptBook {
         before && paidIn(before).time > block.header.time ? before : paid,
       );
     }
-    await this.#updateNewest((others) => [
+    await this.#update(NEWEST, (others) => [
       ...others.filter((hex) => !hex.includes(toHex(inclusion.actionId))),
       `${this.#branch}:${toHex(Entry.encode(entry))}`,
     ]);
+    await this.#turnThePageIfFull();
   }
 
   /** Before its action is stored, so that a repeat is known whether it is sealed or not. */
@@ -68,35 +72,66 @@ export class ReceiptBook {
 
   /** The oldest first. Checking a receipt takes long, so each is marked with the last branch on which it was found to hold. */
   async givenUp(): Promise<Entry[]> {
-    if (!this.client.lastRestart()) return [];
+    const restart = this.client.lastRestart();
+    if (!restart) return [];
     const branch = this.#branch;
-    const [lost, holding] = [[] as Entry[], new Map<string, string>()];
-    for (const word of wordsOf(await this.notes.note(NEWEST))) {
-      const [heldOn, hex = ""] = word.split(":");
-      if (heldOn === branch) continue;
-      const entry = decode(Entry, fromHex(hex));
-      if (this.client.isGivenUp(entry.receipt.block)) lost.push(entry);
-      else holding.set(word, `${branch}:${hex}`);
-      await pause(0);
+    const [lost, seen] = [[] as Entry[], new Set<string>()];
+    for (const page of await this.#pagesNewestFirst()) {
+      const holding = new Map<string, string>();
+      let reachesBack = false;
+      for (const word of wordsOf(await this.notes.note(page))) {
+        const [heldOn, hex = ""] = word.split(":");
+        const entry = decode(Entry, fromHex(hex));
+        const { actionId, position } = entry.receipt.inclusion;
+        // It has been done again since.
+        if (seen.has(toHex(actionId))) continue;
+        seen.add(toHex(actionId));
+        if (heldOn !== branch) {
+          await pause(0);
+          if (this.client.isGivenUp(entry.receipt.block)) {
+            lost.push(entry);
+            continue;
+          }
+          holding.set(word, `${branch}:${hex}`);
+        }
+        reachesBack ||= position < restart.position;
+      }
+      if (holding.size > 0) await this.#update(page, (all) => all.map((word) => holding.get(word) ?? word));
+      if (reachesBack) break;
     }
-    if (holding.size > 0) await this.#updateNewest((all) => all.map((word) => holding.get(word) ?? word));
     return lost.sort((one, other) => Number(one.receipt.inclusion.position - other.receipt.inclusion.position));
   }
 
-  strike(receipt: Receipt): Promise<void> {
-    return this.#updateNewest((all) => all.filter((hex) => !hex.endsWith(toHex(Receipt.encode(receipt)))));
+  async strike(receipt: Receipt): Promise<void> {
+    const hex = toHex(Receipt.encode(receipt));
+    for (const page of await this.#pagesNewestFirst()) {
+      if ((await this.notes.note(page))?.includes(hex))
+        return this.#update(page, (all) => all.filter((word) => !word.endsWith(hex)));
+    }
   }
 
   get #branch(): string {
     return toHex(this.client.verifier.branch.hash);
   }
 
-  #updateNewest(update: (entries: string[]) => string[]): Promise<void> {
-    return this.notes.updateNote(NEWEST, (before) => {
-      const all = update(wordsOf(before)).join(" ");
-      const excess = all.length - MAX_NEWEST_CHARACTERS;
-      return excess > 0 ? all.slice(all.indexOf(" ", excess) + 1) : all;
-    });
+  async #pagesNewestFirst(): Promise<string[]> {
+    return [NEWEST, ...wordsOf(await this.notes.note(PAGES))];
+  }
+
+  /** A page is named for what it holds, and written first, so neither a crash nor another tab loses an entry. */
+  async #turnThePageIfFull(): Promise<void> {
+    const note = (await this.notes.note(NEWEST)) ?? "";
+    if (note.length <= MAX_NEWEST_CHARACTERS) return;
+    const all = wordsOf(note);
+    const older = all.slice(0, Math.ceil(all.length / 2));
+    const page = `receipts-${toHex(labelledHash(PAGES, new TextEncoder().encode(older.join())))}`;
+    await this.#update(page, () => older);
+    await this.#update(PAGES, (others) => [...new Set([page, ...others])]);
+    await this.#update(NEWEST, (words) => words.filter((word) => !older.includes(word)));
+  }
+
+  #update(name: string, update: (words: string[]) => string[]): Promise<void> {
+    return this.notes.updateNote(name, (before) => update(wordsOf(before)).join(" "));
   }
 }
 

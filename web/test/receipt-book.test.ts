@@ -5,7 +5,7 @@ import { labelledHash } from "../src/crypto.ts";
 import { ReceiptBook } from "../src/receipt-book.ts";
 import { Federation, rosterOf, upTo } from "./federation.ts";
 
-test("an outbox finds all that a rescue gave up", { todo: "k-11: it keeps only its newest receipts" }, async () => {
+test("an outbox finds all that a rescue gave up", async () => {
   const coops = new Federation(rosterOf(0n, upTo(4)));
   const action = await coops.sign({ kind: "transfer", recipient: 1n, amount: 1n });
   const { block, inclusion } = coops.receipt(action, { verdict: "done", created: undefined });
@@ -26,4 +26,11 @@ test("an outbox finds all that a rescue gave up", { todo: "k-11: it keeps only i
   rescued.verifier.branch.hash = labelledHash("a restart");
 
   assert.equal((await book.givenUp()).length, 400);
+
+  const [dismissed, redone] = (await book.givenUp()).slice(-2);
+  assert.ok(dismissed && redone);
+  await book.strike(dismissed.receipt);
+  const again = { ...redone.receipt.inclusion, position: block.header.position + 1n };
+  await book.file({ action, receipt: { block, inclusion: again } });
+  assert.equal((await book.givenUp()).length, 398);
 });

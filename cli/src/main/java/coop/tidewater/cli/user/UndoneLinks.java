@@ -7,6 +7,7 @@ import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Governance;
@@ -38,7 +39,9 @@ record UndoneLinks(Wallet wallet, LedgerClient client) {
         if (Files.exists(checked) && Files.readString(checked).strip().equals(name)) {
             return List.of();
         }
-        long older = accountsKnownBefore(restart.get());
+        long older = foundingAccounts(
+                client.verifier().lineage().orElseThrow().genesis().roster(),
+                client.readNewest(new Query.OfGovernance()).join().value().orElseThrow());
         List<Wallet.Key> undone = wallet.soundKeys().stream()
                 .filter(key -> key.account().filter(account -> account >= older).isPresent())
                 .filter(key -> !isOfItsAccount(key))
@@ -50,16 +53,16 @@ record UndoneLinks(Wallet wallet, LedgerClient client) {
         return undone;
     }
 
-    /** An operator's account is opened only as an epoch ends. The founders' come after those of all founding members. */
-    private long accountsKnownBefore(BlockHeader restart) {
-        Governance governance =
-                client.readNewest(new Query.OfGovernance()).join().value().orElseThrow();
-        return governance.roster().epoch() == restart.nextEpoch()
-                ? governance.operators().stream()
-                        .mapToLong(operator -> operator.account() + 1)
-                        .max()
-                        .orElse(0)
-                : 0;
+    /** At least so many were there at the founding, since the founders' operators come after all founding members. One may have a newer account. */
+    static long foundingAccounts(Roster founders, Governance now) {
+        return now.roster().seats().stream()
+                .filter(seat -> founders.creatorOf(seat.id()) >= 0
+                        && founders.seat(founders.creatorOf(seat.id()))
+                                .operatorKey()
+                                .equals(seat.operatorKey()))
+                .mapToLong(seat -> now.operatorAccount(seat.id()).orElseThrow() + 1)
+                .min()
+                .orElse(0);
     }
 
     /** One of its keys before or after any delay, or the one that opened it. */
