@@ -13,7 +13,7 @@
 
 **A wrong guess.** It first listened for 5 s, and on real nodes the seat was convicted in one run of two. The clone takes the original's links, and the original waits 6 s before it dials out of turn.
 
-**Tests.** `DoubleSignGuardTest.aCloneOfARunningNode…`, `KeyChoiceTest`, and `RecoveryTest.nodesThatRestartBeforeTheVote…`, which no longer writes the note by hand. No test changes the hardware address.
+**Tests.** `DoubleSignGuardTest.aCloneOfARunningNode…`, `KeyChoiceTest`, and `RecoveryTest.nodesThatRestartBeforeTheVote…`, which no longer writes the note by hand. The first, and `KeyChoiceTest.butOtherPermissions…`, were seen to fail. No test changes the hardware address. On real nodes, a copy with the original's inode halted without a conviction, once under load and once idle.
 
 **Cost.** A machine that was rolled back without `--restored` votes 15 s later. A container that gets another hardware address between the command and the vote waits for the vote.
 

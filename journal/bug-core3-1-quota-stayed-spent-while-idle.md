@@ -10,4 +10,4 @@ Releasing in empty blocks would be simpler, but two reads at one position could 
 
 **Cost.** A co-op can exceed its quota by one block's actions for each release. Room still takes two releases to come back, so after the first action the next may wait for another seal: from 30 s on a young network to three hours.
 
-**Test.** `ArchiveRulesTest.roomComesBackThoughNobodyElseActs`, seen to fail. The tester's script and its control pass.
+**Test.** `ArchiveRulesTest.roomComesBackThoughNobodyElseActs`, seen to fail. The tester's script and its control pass. `andWithTheFirstReleaseOfWhatHadTakenIt` shows the wait, and is expected to fail. To end it, the state would have to keep each co-op's bytes for each period.

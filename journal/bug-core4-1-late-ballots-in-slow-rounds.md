@@ -12,7 +12,7 @@
 
 **Fix,** from version 3. A ballot takes no position if its poll is open at the block's time, but closed at the time of the event that carries it (`LateBallots`). Its node carries it again, and a later block refuses it.
 
-**Tests.** `MembersVotesTest.aBallotThatWasCarriedAfterTheClose…` and `aFastClockHoldsBackOnlyItsOwnCopy…`.
+**Tests.** `MembersVotesTest.aBallotThatWasCarriedAfterTheClose…` and `aFastClockHoldsBackOnlyItsOwnCopy…`, both seen to fail. The tester's script passes.
 
 **Cost.** A node whose clock is fast by some time cannot get ballots counted for that long before a poll closes. Its members' clients must ask another node.
 

@@ -5,7 +5,7 @@
 **Mended for clocks that leap under a running node.** It holds its wall clock against its steady one and the newest block (`ClockDoubt`). After a leap of over a minute it makes no events, until the leap is undone, the blocks bear it out, or it has lasted for a thousandth of its length, an hour at most.
 A machine that wakes sees the same leap. To go on by the old time would then let late actions count, while making no events is as safe as the sleep itself.
 
-**Test.** `LeapingClocksTest`, in which all clocks are 400 days ahead for ten seconds.
+**Test.** `LeapingClocksTest`, in which all clocks are 400 days ahead for ten seconds. It was seen to fail.
 
 **Cost.** A network whose machines have all slept for eight hours goes on 29 s later. One node whose clock alone has leapt is out for that time, and says so.
 

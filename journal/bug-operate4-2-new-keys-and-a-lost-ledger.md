@@ -6,6 +6,6 @@
 
 **Fix.** While it is cut off, it takes seated keys if it has any, and otherwise those that it has tried least lately.
 
-**Test.** `KeyChoiceTest.oneWhoseRosterSeatsNoneOfItsKeysTriesThemAll`.
+**Test.** `KeyChoiceTest.oneWhoseRosterSeatsNoneOfItsKeysTriesThemAll`, seen to fail. The tester's script passes.
 
 **Cost.** A node that has lost its seat while it has retired keys starts again once a minute.

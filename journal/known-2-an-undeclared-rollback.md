@@ -12,16 +12,16 @@ In the other it has been rolled back, and the silent peers hold what it signed. 
 the node announces the slot, and waits for their answers. To announce slots ahead does not help, since an honest crash then looks like a rollback, and the node must sit out the stall that needs it.
 Later events of a round could skip slots instead, but a witness cannot, so every round would wait at least once.
 
-**The attempt.** Only that wait was built, as the median round trip, with none of the messages or the peers' syncs. So these are lower bounds. `commons sim --check --scenario peak`, at 31 nodes:
+**The attempt.** That round trip was built, in about 100 lines. A node signs the bare round, and shows the event once a supermajority has sent that back. Peers repeat it on each new link, and a node that so hears of a round beyond its log counts as forgetful.
+`ComingBackTest.aRolledBackMachineSignsNoSlotTwice` then passed. Peers did not yet sync what they were told, so these costs are lower bounds. `commons sim --check --scenario peak`, at 31 simulated nodes:
 
-| Waits | p50 | p99 | Rounds a second |
+| | p50 | p99 | Rounds a second |
 |---|---|---|---|
-| The scenario's limits | 610 ms | 830 ms | 5.0 |
-| None, as now | 465 | 606 | 6.7 |
-| Before each witness | 885 | 1,860 | 3.8 |
-| Before each event | 1,114 | 1,360 | 2.4 |
+| The scenario's limits | 490 ms | 680 ms | 11.0 |
+| As now | 438 | 578 | 12.0 |
+| With the round trip | 958 | 1,319 | 5.2 |
 
-It was not kept. It would double every member's wait, where the target is already missed at 300 nodes, to spare a conviction that `--restored` avoids and a vote undoes. A counter in hardware that a rollback
+It was not kept. It fails three limits of that scenario, and would double every member's wait, to spare a conviction that `--restored` avoids and a vote undoes. A counter in hardware that a rollback
 does not reach would cost no round trip, but few machines have one that can be written for every event; that was not tried.
 
 [rescue-7](rescue-7-an-emptied-node-as-its-own-witness.md) and [rescue-8](rescue-8-told-and-forgotten.md) narrow it: once any peer has shown the node a newer event, it counts as forgetful until it signs or is started again.

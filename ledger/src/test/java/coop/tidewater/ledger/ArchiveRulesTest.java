@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveRulesTest {
     private static final String ADDRESS = "https://archive.example.coop";
@@ -81,6 +82,16 @@ class ArchiveRulesTest {
             assertThat(refusal(POST)).isEmpty();
             assertThat(town.perform(ledger, AUTHOR, POST).succeeded()).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-core3-1: room takes two releases to come back", withExceptions = AssertionError.class)
+    void andWithTheFirstReleaseOfWhatHadTakenIt() {
+        fillTheRoom();
+        town.seal(ledger, new Reach(32, 1));
+        town.perform(ledger, AUTHOR, POST);
+
+        assertThat(refusal(POST)).isEmpty();
     }
 
     @Test
