@@ -10,4 +10,4 @@
 
 **Test.** `ImportedHistoryTest.soAreTheLinesAfterAGap…`, which failed without the fix. Its votes are cast under the present version, with nothing sealed. No folder of version 1 with such a gap was tried.
 
-**What stays.** The period of lines in which a gap ends cannot be sealed, since some of its blocks are gone. What a vote let go before the move lies before the first period, and stays only in archives: that vote allowed its loss.
+**What stays.** The period of lines in which a gap ends cannot be sealed, since some of its blocks are gone. Its later lines stay only in archives, and that case is expected to fail. A mend needs a seal that covers part of a period, and all seats to agree on where an archive's gap ends. It was not built. What a vote let go before the move lies before the first period, and stays only in archives: that vote allowed its loss.

@@ -10,6 +10,7 @@ import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
+import coop.tidewater.node.log.FolderDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -31,6 +32,7 @@ class FailingDiskTest {
     private static final int INPUT_OUTPUT_ERROR = 5;
     private static final int NO_SPACE = 28;
     private static final int WRITES = 1;
+    private static final int SYNCS = 2;
     private static final int READS = 4;
     private static final int ALL_CALLS = 31;
     private static final int ORDERS_BYTES = 60;
@@ -109,6 +111,25 @@ class FailingDiskTest {
     @Test
     void aReadersErrorReachesTheWriterAndNamesItsFile() throws Exception {
         run(BadSector.class);
+    }
+
+    static final class FailedSync {
+        public static void main(String[] arguments) throws IOException {
+            try (var disk = new FolderDisk(Path.of(arguments[0]))) {
+                disk.create(0);
+                disk.append(0, new byte[] {1}, 1);
+                disk.sync(0);
+                disk.append(0, new byte[] {2}, 1);
+                Orders.ofThisProcess().fail(SYNCS, 0, 1, INPUT_OUTPUT_ERROR);
+                assertThatThrownBy(() -> disk.sync(0)).hasMessageContaining("Input/output error");
+                assertThat(disk.read(0)).containsExactly(1);
+            }
+        }
+    }
+
+    @Test
+    void whatTheEventLogCouldNotSyncIsNotReadBack() throws Exception {
+        run(FailedSync.class);
     }
 
     static final class EachCallInTurn {

@@ -85,6 +85,15 @@ public final class UnwrittenSectors {
         }
     }
 
+    /** RocksDB takes a manifest that ends early for one whose last write was torn. */
+    static void requireAllThatWasSynced(Path folder) throws IOException {
+        for (Path manifest : currentManifestIn(folder)) {
+            if (markOf(manifest).isBeyond(placeIn(manifest, Files.size(manifest)))) {
+                throw StoreException.damaged(manifest + " is shorter than it was when it was synced");
+            }
+        }
+    }
+
     private static SyncMark markOf(Path manifest) {
         return new SyncMark(manifest.resolveSibling("INGESTED"));
     }

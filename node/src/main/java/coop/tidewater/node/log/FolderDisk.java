@@ -20,6 +20,9 @@ public final class FolderDisk implements Disk, Closeable {
     private @Nullable FileChannel open;
     private long openFile;
 
+    /** Of the open file. */
+    private long unsyncedBytes;
+
     public FolderDisk(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
         syncFolder(folder.toAbsolutePath().resolve(".."));
@@ -66,18 +69,32 @@ public final class FolderDisk implements Disk, Closeable {
     public void append(long file, byte[] bytes, int length) throws IOException {
         FileChannel channel = channelOf(file);
         for (var rest = ByteBuffer.wrap(bytes, 0, length); rest.hasRemaining(); ) {
-            channel.write(rest);
+            unsyncedBytes += channel.write(rest);
         }
     }
 
     @Override
     public void sync(long file) throws IOException {
-        channelOf(file).force(false);
+        FileChannel channel = channelOf(file);
+        long bytes = unsyncedBytes;
+        unsyncedBytes = 0;
+        try {
+            channel.force(false);
+        } catch (IOException failure) {
+            // Linux goes on giving those bytes from its cache, and no later sync writes them.
+            try {
+                channel.truncate(channel.size() - bytes);
+            } catch (IOException too) {
+                failure.addSuppressed(too);
+            }
+            throw failure;
+        }
     }
 
     @Override
     public void truncate(long file, int length) throws IOException {
         channelOf(file).truncate(length).force(true);
+        unsyncedBytes = 0;
     }
 
     @Override
@@ -107,6 +124,7 @@ public final class FolderDisk implements Disk, Closeable {
             close();
             open = FileChannel.open(pathOf(file), APPEND);
             openFile = file;
+            unsyncedBytes = 0;
         }
         return open;
     }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What only an archive has, as after version 1, is brought onto the seats. */
 class ImportedHistoryTest extends WithAnArchive {
@@ -44,9 +45,18 @@ class ImportedHistoryTest extends WithAnArchive {
         assertThat(statementFrom(0)).hasSize(2 * Post.PER_PAGE + 1).isEqualTo(statement);
     }
 
-    /** The lines of the gap's own period are gone for good. */
     @Test
     void soAreTheLinesAfterAGapThatAVoteHasLeft() throws IOException {
+        requireTheLinesAfterAGap(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-10: a period is sealed whole or not at all", withExceptions = RuntimeException.class)
+    void alsoThoseOfThePeriodInWhichTheGapEnds() throws IOException {
+        requireTheLinesAfterAGap(0);
+    }
+
+    private void requireTheLinesAfterAGap(int firstPeriod) throws IOException {
         start(ScriptedNode.keepingLittle());
         listTheArchive();
         Receipt lost = pay();
@@ -59,7 +69,7 @@ class ImportedHistoryTest extends WithAnArchive {
         var paid = new ArrayList<Long>();
         for (int period = 0; period < 3; period++) {
             node.timeMillis += 1_000;
-            fromMillis = period == 1 ? node.timeMillis : fromMillis;
+            fromMillis = period == firstPeriod ? node.timeMillis : fromMillis;
             Receipt receipt = pay();
             paid.add(receipt.position());
             while (state.periods()
@@ -85,6 +95,6 @@ class ImportedHistoryTest extends WithAnArchive {
         }
         archive.names().forEach(archive::delete);
 
-        assertThat(statementFrom(fromMillis)).containsExactlyInAnyOrderElementsOf(paid.subList(1, 3));
+        assertThat(statementFrom(fromMillis)).containsExactlyInAnyOrderElementsOf(paid.subList(firstPeriod, 3));
     }
 }

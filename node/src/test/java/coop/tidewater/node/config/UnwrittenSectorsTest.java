@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnwrittenSectorsTest {
     private static final int SECTOR_BYTES = 512;
@@ -93,8 +95,9 @@ class UnwrittenSectorsTest {
     }
 
     /** Such a file passes through no log, so nothing else would miss it. */
-    @Test
-    void zerosOverTheSyncedRecordOfABulkFileAreDamage() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void zerosOverTheSyncedRecordOfABulkFileAreDamage(boolean isCutOff) throws IOException {
         try (RocksStore store = RocksStore.open(data.ledger())) {
             for (int block = 0; block < 6; block++) {
                 store.write(List.of(Run.of(Table.BLOCK_BODIES, block, new byte[5 << 20])));
@@ -103,7 +106,8 @@ class UnwrittenSectorsTest {
         manifest = currentManifest();
         byte[] bytes = Files.readAllBytes(manifest);
         Arrays.fill(bytes, (bytes.length - 100) / SECTOR_BYTES * SECTOR_BYTES, bytes.length, (byte) 0);
-        Files.write(manifest, bytes);
+        Files.write(
+                manifest, isCutOff ? Arrays.copyOf(bytes, (bytes.length - 100) / SECTOR_BYTES * SECTOR_BYTES) : bytes);
 
         data.mendTornLedger();
 
