@@ -1,10 +1,12 @@
 package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.lab.sim.store.ShardDisk;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.LedgerView;
+import coop.tidewater.ledger.archive.ListableStore;
 import coop.tidewater.ledger.history.Contents;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardPlacement;
@@ -15,9 +17,11 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.replica.history.HistoryEffects;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -26,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a seat says of its shards, to the ledger and to its operator, is what its disk has. */
 class ShardHoldersTest {
@@ -248,6 +253,78 @@ class ShardHoldersTest {
         peer.shards.setFull(false);
         network.settle();
         network.audit(List.of(0, 1)).run();
+    }
+
+    @Test
+    void aSeatThatIsKilledWhileItDeletesAnEditionFinishesThatAsItStarts() {
+        ShardedNetwork network = withHistory(0);
+        ShardedNetwork.Peer peer = network.peers.get(0);
+        ShardDisk before = peer.shards.copy();
+        network.erase(5);
+        network.settle();
+        before.names().forEach(name -> peer.shards.put(name, before.get(name).orElseThrow()));
+        var shelf = new ShardShelf(peer.shards);
+        Contents sealed = shelf.head(
+                        0, network.periods().get(0).seal().orElseThrow().digest())
+                .orElseThrow()
+                .contents();
+        var dying = (ListableStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ListableStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("delete")
+                            && arguments[0].toString().contains("-part-")) {
+                        throw new IllegalStateException("killed");
+                    }
+                    return method.invoke(peer.shards, arguments);
+                });
+        assertThatThrownBy(() -> new ShardShelf(dying).keepOnly(0, List.of(sealed)))
+                .hasMessage("killed");
+
+        peer.start(peer.store);
+        network.run(3_000);
+
+        assertThat(network.isInTheClearOnAnyShard(5)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-shards-2: only the scrub tries a lost period again",
+            withExceptions = AssertionError.class)
+    void periodsThatAPassingErrorMadeSeemLostAreFetchedSoonAfterIt() {
+        ShardedNetwork network = withHistory(0);
+        while (network.periods().sealing().periods() < 100) {
+            network.nowMillis += 60_000;
+            network.run(5_000);
+        }
+        ShardedNetwork.Peer peer = network.peers.get(3);
+        Set<String> old = Set.copyOf(network.peers.get(0).shards.names());
+        network.replaceDisk(peer);
+        network.peers
+                .headMap(2)
+                .values()
+                .forEach(other -> other.shards.setUnreadable(name -> old.contains(name) && name.contains("-part-")));
+        network.runUntil(() -> peer.health.lost() > 50);
+
+        network.peers.values().forEach(other -> other.shards.setUnreadable(_ -> false));
+        network.run(70_000);
+
+        assertThat(peer.health.lost()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-shards-2: a start goes by the names of the files",
+            withExceptions = AssertionError.class)
+    void aSeatThatStartsOnFilesThatWereCutShortIsNotBackUntilTheyAreMended() {
+        ShardedNetwork network = withHistory(0);
+        ShardedNetwork.Peer peer = network.peers.get(3);
+        peer.shards.names().stream()
+                .filter(name -> name.contains("-part-"))
+                .forEach(name -> peer.shards.put(name, new byte[1]));
+
+        peer.start(peer.store);
+        network.runUntil(() -> peer.health.awaited().isEmpty());
+
+        assertThat(falselyHeld(network, peer)).isEmpty();
     }
 
     /** The period's four places need all four holders, now that two of seven may lie. */

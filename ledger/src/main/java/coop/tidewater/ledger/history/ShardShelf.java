@@ -15,6 +15,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -293,7 +294,7 @@ public final class ShardShelf {
                 .orElse(List.of());
     }
 
-    /** Deletes all of the period's files but those of these editions, the heads first. */
+    /** Deletes all of the period's files but those of these editions. The heads go last, since a start goes by them to find what is left over. */
     public void keepOnly(long period, Collection<Contents> editions) {
         var kept = new HashSet<String>();
         editions.forEach(contents -> {
@@ -310,7 +311,9 @@ public final class ShardShelf {
             contents.sections()
                     .forEach(section -> section.roots().forEach(root -> kept.add(nameOf(period, WHOLE, root))));
         });
-        for (String name : store.namesIn(folderOf(period))) {
+        for (String name : store.namesIn(folderOf(period)).stream()
+                .sorted(Comparator.comparing(HEAD.asMatchPredicate()::test))
+                .toList()) {
             if (name.startsWith(folderOf(period) + "/" + period + "-") && !kept.contains(name)) {
                 store.delete(name);
                 heads.remove(name);

@@ -376,4 +376,16 @@ class ArchiveFaultsTest extends WithAnArchive {
                 .isInstanceOf(Audit.Discrepancy.class)
                 .hasMessageContaining("the statements' lines");
     }
+
+    @Test
+    void anArchiveThatHoldsNothingYetMendsItsGenesis() throws IOException {
+        start(new ScriptedNode());
+        newArchiver().scrub(0);
+        byte[] genesis = archive.bytesOf("genesis");
+        archive.flip("genesis", genesis.length - 1);
+
+        newArchiver().scrub(0);
+
+        assertThat(archive.bytesOf("genesis")).isEqualTo(genesis);
+    }
 }
