@@ -17,6 +17,8 @@ So it copies only while all history fits the limit, which is 20 GB unless it is 
 
 **Cost.** Up to that much more in `data/shards`, and 2 Mbit/s while it fetches. A start reads the heads of all periods up to the limit, 160 a second.
 
+**A bug of this fix,** which a tester found by reading: the copies could fill the disk, and then kept the seat from storing its own shards. They now come only while 2 GB are free, and go while under 1 GB is, also when a stopped node is pruned. They go even if they are the last. `theyAlsoGiveWay…` failed without that.
+
 **What stays, and must.** Take a stripe of which no disk has a whole copy, and fewer shards are left than it has data shards. The code is linear, so many contents have those very shards. Only the hash tells them apart. That is the case once history has outgrown every survivor's limit, or before a survivor has fetched it.
 
 ## k-4: lines on no node, though their blocks were

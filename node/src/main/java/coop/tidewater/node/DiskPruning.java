@@ -22,8 +22,7 @@ public record DiskPruning(NodeConfig config, Platform platform) {
 
     /** Drops only what this seat has its shards of, and no period that too many seats doubt. Gives advice if that held anything back. */
     public Optional<String> pruneSafely() throws IOException {
-        return withLedger((ledger, data) ->
-                        OfflinePruning.prune(config.id(), ledger, new ShardShelf(new FolderStore(data.shards()))))
+        return withLedger((ledger, shelf) -> OfflinePruning.prune(config.id(), ledger, shelf))
                 ? Optional.of(ADVICE)
                 : Optional.empty();
     }
@@ -36,7 +35,7 @@ public record DiskPruning(NodeConfig config, Platform platform) {
         });
     }
 
-    private boolean withLedger(BiPredicate<LedgerView, DataFolder> work) throws IOException {
+    private boolean withLedger(BiPredicate<LedgerView, ShardShelf> work) throws IOException {
         Genesis genesis = config.readGenesis();
         DataFolder.requireOwnedByThisUser(config.dataFolder());
         try (DataFolder data = DataFolder.open(config.dataFolder(), genesis.hash(), config.id())) {
@@ -51,7 +50,13 @@ public record DiskPruning(NodeConfig config, Platform platform) {
             data.mendTornLedger();
             data.carryOver(genesis);
             try (Ledger ledger = Recovery.openLedger(config, genesis, data, platform)) {
-                return ledger.hasState() && work.test(new LedgerView(ledger), data);
+                if (!ledger.hasState()) {
+                    return false;
+                }
+                var view = new LedgerView(ledger);
+                var shelf = new ShardShelf(new FolderStore(data.shards()));
+                shelf.makeRoom(view.periods().sealing().periods());
+                return work.test(view, shelf);
             }
         }
     }

@@ -119,6 +119,21 @@ class BeyondAThirdTest {
     }
 
     @Test
+    void theyAlsoGiveWayOnADiskThatFillsUpAndComeBackWithTheRoom() {
+        ShardedNetwork network = afterEveryDiskWasReplaced(4, Ledger.KEEP_ALL_HISTORY);
+        ShardedNetwork.Peer peer = network.peers.get(3);
+
+        peer.shards.setCapacity(600_000_000);
+        network.run(60_000);
+        assertThat(peer.shards.names()).noneMatch(name -> name.contains("-whole-"));
+        assertThat(peer.health.awaited()).isEmpty();
+
+        peer.shards.setCapacity(Long.MAX_VALUE);
+        network.run(60_000);
+        assertThat(peer.shards.names()).anyMatch(name -> name.startsWith("0/0-whole-"));
+    }
+
+    @Test
     void aSeatWhoseLedgerHasEverythingCopiesNothing() {
         assertThat(withHistory(4, Ledger.KEEP_ALL_HISTORY).peers.get(0).shards.names())
                 .noneMatch(name -> name.contains("-whole-"));

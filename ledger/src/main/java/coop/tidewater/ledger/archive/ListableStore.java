@@ -6,4 +6,9 @@ import java.util.List;
 public interface ListableStore extends ArchiveStore {
     /** The whole names of the objects in that folder, and of any drafts that a crash has left there. */
     List<String> namesIn(String folder);
+
+    /** How much more its disk takes. */
+    default long freeBytes() {
+        return Long.MAX_VALUE;
+    }
 }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.history;
 
+import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.ledger.archive.ListableStore;
 import coop.tidewater.ledger.archive.UnreadableException;
@@ -42,6 +43,11 @@ public final class ShardShelf {
     private static final String WHOLE = "whole";
     private static final int CACHED_HEADS = 64;
 
+    /** Whole stripes go while less is free, well before a node would halt, and come only while twice as much is. */
+    private static final long RESERVE_BYTES = 1_000_000_000;
+
+    private static final int DROPPED_AT_ONCE = 64;
+
     /** When an edition was opened or sealed: the first epoch since the last rescue, and the height. */
     public record Stamp(long branch, long height) {}
 
@@ -66,6 +72,9 @@ public final class ShardShelf {
 
     private final ListableStore store;
     private final Recent<String, Head> heads = new Recent<>(CACHED_HEADS);
+
+    /** No earlier period has a whole stripe. */
+    private volatile long firstWithWhole;
 
     public ShardShelf(ListableStore store) {
         this.store = store;
@@ -175,6 +184,7 @@ public final class ShardShelf {
     }
 
     public void putPart(long period, Hash part, byte[] bytes) {
+        makeRoom(period);
         put(nameOf(period, "part", part), bytes);
         dropSpare(period, part);
     }
@@ -195,6 +205,10 @@ public final class ShardShelf {
 
     /** Keeps all data shards of a stripe, so that this seat can read it alone. */
     public void putWhole(long period, Stripe stripe, StripeReader all) {
+        if (store.freeBytes() < 2 * RESERVE_BYTES) {
+            throw new ArchivedException("there is no room for whole stripes");
+        }
+        firstWithWhole = 0;
         StripeLayout layout = stripe.layout();
         var out = new Encoder(layout.dataShards() * layout.storedBytes());
         all.rebuild(IntStream.range(0, layout.dataShards()).boxed().toList())
@@ -217,6 +231,16 @@ public final class ShardShelf {
 
     public void dropWhole(long period, Stripe stripe) {
         store.delete(nameOf(period, WHOLE, stripe.root()));
+    }
+
+    /** Drops whole stripes up to that period, the oldest first, while the disk is nearly full. */
+    public void makeRoom(long lastPeriod) {
+        while (firstWithWhole <= lastPeriod && store.freeBytes() < RESERVE_BYTES) {
+            long first = firstWithWhole;
+            if (dropWholeNear(first, DROPPED_AT_ONCE)) {
+                firstWithWhole = first + PERIODS_PER_FOLDER;
+            }
+        }
     }
 
     /** Drops at most so many whole stripes of that period's folder, and says whether none is left. */

@@ -54,6 +54,15 @@ public record FolderStore(Path folder) implements ListableStore {
         }
     }
 
+    @Override
+    public long freeBytes() {
+        try {
+            return Files.getFileStore(folder).getUsableSpace();
+        } catch (IOException | UnsupportedOperationException unknown) {
+            return ListableStore.super.freeBytes();
+        }
+    }
+
     /** A draft that a crash leaves behind is written over when the object next is. */
     @Override
     public void put(String name, byte[] bytes) {

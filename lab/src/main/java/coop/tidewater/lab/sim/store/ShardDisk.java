@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 public final class ShardDisk implements ListableStore {
     private final MemoryArchive files = new MemoryArchive();
     private boolean isFull;
+    private long capacityBytes = Long.MAX_VALUE;
     private boolean hasRotted;
     private Predicate<String> isUnreadable = _ -> false;
 
@@ -28,6 +29,22 @@ public final class ShardDisk implements ListableStore {
 
     public void setFull(boolean full) {
         isFull = full;
+    }
+
+    /** Only {@link #freeBytes} goes by it. */
+    public void setCapacity(long bytes) {
+        capacityBytes = bytes;
+    }
+
+    public long usedBytes() {
+        return files.names().stream()
+                .mapToLong(name -> files.size(name).orElse(0))
+                .sum();
+    }
+
+    @Override
+    public long freeBytes() {
+        return capacityBytes == Long.MAX_VALUE ? capacityBytes : capacityBytes - usedBytes();
     }
 
     /** Reading such files gives an error, though they are sound. */
