@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 
 /**
  * Runs the compiled tests of all modules side by side, a process for each class and the slowest first. Maven would run one module
@@ -32,16 +34,21 @@ final class AllTests {
     public static void main(String[] arguments) throws Exception {
         List<String> properties = List.of(arguments);
         List<Timed> results = new ArrayList<>();
+        Map<Boolean, List<Path>> byIsolation = Sources.TESTS.stream()
+                .filter(file -> file.getFileName().toString().matches("Test.*|.*Tests?\\.java"))
+                .collect(Collectors.partitioningBy(file -> Sources.read(file).contains("\n@Isolated")));
         try (ExecutorService realTime = Executors.newFixedThreadPool(TestRun.atOnce(CORES_FOR_REAL_TIME));
                 ExecutorService computing = Executors.newFixedThreadPool(TestRun.atOnce(1))) {
-            List<Future<Timed>> runs = Sources.TESTS.stream()
-                    .filter(file -> file.getFileName().toString().matches("Test.*|.*Tests?\\.java"))
+            List<Future<Timed>> runs = byIsolation.get(false).stream()
                     .sorted(Comparator.comparing(AllTests::rank))
                     .map(file -> (TestRun.isRealTime(file) ? realTime : computing).submit(() -> run(file, properties)))
                     .toList();
             for (Future<Timed> run : runs) {
                 results.add(run.get());
             }
+        }
+        for (Path file : byIsolation.get(true)) {
+            results.add(run(file, properties));
         }
         System.exit(report(results) ? 0 : 1);
     }

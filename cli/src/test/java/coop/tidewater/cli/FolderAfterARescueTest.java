@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
 import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeFolder;
@@ -19,6 +20,7 @@ import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
@@ -233,7 +235,18 @@ class FolderAfterARescueTest {
         for (String name : List.of("endorse --epoch 0", "lock", "sign", "finish")) {
             nodes.forEach(node -> step(network, node, name + " --plan " + plan));
         }
+        long rescuedMillis = System.currentTimeMillis();
         network.startAll(Duration.ZERO);
+        awaitABlockAfter(rescuedMillis, network.wallet().network());
+    }
+
+    /** The restart itself is dated by its plan, so a slow rescue leaves it too old for a read. The wallet hears nothing of this. */
+    private static void awaitABlockAfter(long millis, Wallet.Network nodes) throws InterruptedException {
+        try (var client = LedgerClient.of(nodes.id(), nodes.nodes(), Patience.STANDARD)) {
+            while (client.readNewest(new Query.OfGovernance()).join().block().timeMillis() < millis) {
+                Thread.sleep(100);
+            }
+        }
     }
 
     private static String step(SmallNetwork network, NodeFolder node, String name) {

@@ -28,9 +28,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** It needs some 17,000 open files itself. */
 @Tag("long")
+@Isolated("each visitor waits for several threads in turn, so busy cores slow it many times over")
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class VisitorsTest {
     private static final int OPEN_FILES = 5_000;
