@@ -135,7 +135,10 @@ class SealedReferencesTest {
         String invoice = "pay 2-92 50 --reference no.7 --as alice";
         assertThat(on("alice", invoice)).contains("operators can read this");
         // This folder remembers nothing of it.
-        assertThat(network.fails(invoice + atOneNode())).contains("paid already");
+        String refusal = network.fails(invoice + atOneNode()).strip();
+        assertThat(refusal).contains("paid already");
+        assertThat(network.fails(invoice + atOneNode() + refusal.substring(refusal.lastIndexOf(" --again"))))
+                .contains("paid already", "NOT done");
 
         on("alice", "pay 2-92 3 --reference Order9 --public --as alice");
         on("alice", "pay 2-92 4 --reference sealed:0:" + "0".repeat(40) + " --public --as alice");

@@ -104,6 +104,29 @@ class SlipsTest {
     }
 
     @Test
+    void aSecondFolderDoesNotPayTheSameReferenceAgain(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            Files.createDirectories(folder.resolve("laptop/keys"));
+            for (String file : List.of("client.conf", "keys/alice.key")) {
+                Files.copy(
+                        folder.resolve("net").resolve(file),
+                        folder.resolve("laptop").resolve(file));
+            }
+            var other = new Terminal(folder);
+            String pay = "pay 1-95 25 --reference No.7 --as alice --node "
+                    + network.config().api();
+            network.succeeds(pay);
+
+            assertThat(other.fails("laptop", pay)).contains("nothing was signed", "--again 1");
+            other.succeeds("laptop", pay + " --again 1");
+            other.fails("laptop", pay + " --again 1");
+            assertThat(network.fails(pay + " --again 1")).contains("nothing was signed", "--again 2");
+            other.succeeds("laptop", pay.replace("No.7", "No.8"));
+            assertThat(other.succeeds("laptop", "balance alice")).contains("has 925 credits");
+        }
+    }
+
+    @Test
     void keysThatWereCopiedOnAMacAreListed(@TempDir Path folder) throws IOException {
         var terminal = new Terminal(folder);
         terminal.succeeds("own", "key new dana");

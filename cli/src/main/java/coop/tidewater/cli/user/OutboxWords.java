@@ -42,7 +42,7 @@ record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
                                 : "")
                         + "add --again " + earlier.receipt().position();
             case OutboxException.PaidBefore(StatementLine line) ->
-                "nothing was signed, because your statement shows that you paid the very same on "
+                "nothing was signed, because it is paid already: your statement shows that you paid the very same on "
                         + Words.time(line.timeMillis()) + ". If you mean to pay it a second time, add --again "
                         + line.position();
             case OutboxException.StillOpen(Action earlier, Fate fate) ->

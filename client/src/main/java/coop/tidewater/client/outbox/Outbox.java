@@ -69,6 +69,7 @@ public final class Outbox {
     private final LedgerClient client;
     private final OutboxFolder folder;
     private final Runnable afterReading;
+    private volatile boolean heedsOtherDevices;
     private volatile Progress kept;
     private volatile @Nullable RentByHand paidByHand;
 
@@ -87,6 +88,14 @@ public final class Outbox {
         this.folder = new OutboxFolder(path, client.verifier().network());
         folder.resume(client);
         this.kept = new Progress(client.position(), client.lastRestart());
+    }
+
+    /**
+     * A transfer with a reference then also counts as done if the recent statement shows an equal one. It is off because a till would read
+     * up to a thousand lines for each payment. Turn it on where one person pays from several devices, as the command does. Journal: k-23.
+     */
+    public void heedOtherDevices() {
+        heedsOtherDevices = true;
     }
 
     public OutboxFolder folder() {
@@ -363,6 +372,11 @@ public final class Outbox {
                 paid = paidElsewhereAfter(last.get().receipt(), request, intent.account());
             }
             operation = isUnguarded ? request.transfer() : Version1Forms.searched(request, client.verifier());
+        } else if (heedsOtherDevices
+                && operation instanceof Operation.Transfer transfer
+                && !transfer.reference().isEmpty()) {
+            paid = transferredElsewhere(
+                    last.map(own -> own.receipt().position()).orElse(0L), transfer, intent);
         }
         if (paid.isPresent()) {
             if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
@@ -401,6 +415,17 @@ public final class Outbox {
                         client.readNewest(new Query.OfAccount(payer)).join())
                 .newestSince(own.block().header().timeMillis(), request.transfer())
                 .filter(line -> line.position() > own.position());
+    }
+
+    private Optional<StatementLine> transferredElsewhere(long after, Operation.Transfer transfer, Intention intent) {
+        client.member(intent.account(), intent.key()).join(); // It explains a key that is not the account's.
+        Reading<Account> own =
+                client.readNewest(new Query.OfAccount(intent.account())).join();
+        try {
+            return new EqualPayments(client, intent.account(), own).recentTransfer(after, transfer);
+        } catch (CompletionException noStatement) {
+            return Optional.empty(); // Payments must go on while history is being mended.
+        }
     }
 
     private Sent sendInPlaceOf(List<Action> spent, Action own, Intention intent) throws IOException {
