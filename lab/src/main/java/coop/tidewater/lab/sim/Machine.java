@@ -179,7 +179,8 @@ final class Machine implements Clock {
         return new Machine(world, seat, actor, random.split(), port, log.copy(), ledger.copy());
     }
 
-    void startBesideTwin(int nodes) {
+    void startBesideTwin(int nodes, boolean asRestored) {
+        diskIsOriginal = !asRestored;
         SimulatedNode started = new SimulatedNode(world, this);
         process = started;
         IntStream.range(0, nodes).filter(peer -> peer != id).forEach(started::connected);

@@ -28,7 +28,8 @@ record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) im
             copy.corrupt(new Copy(new SimulatedInsider(world, copy), copies));
         }
         world.wireTogether(List.copyOf(copies.values()));
-        copies.values().forEach(copy -> copy.startBesideTwin(world.plan().nodes()));
+        // A copy that hears of its original would halt, so the liar starts it as restored.
+        copies.values().forEach(copy -> copy.startBesideTwin(world.plan().nodes(), !areApart));
     }
 
     @Override
