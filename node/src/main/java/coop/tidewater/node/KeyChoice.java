@@ -38,7 +38,7 @@ final class KeyChoice {
     }
 
     NodeConfig config() {
-        return Files.exists(chosen) ? config.withKeyFile(chosen) : config;
+        return Files.exists(chosen) && new RetiredKeys(chosen).isTakenByTheNote() ? config.withKeyFile(chosen) : config;
     }
 
     /** Whether the node is to start again, with the {@link #config} that it gives from now on. */

@@ -198,6 +198,7 @@ public final class Node implements AutoCloseable {
                 signatures,
                 applier,
                 notary,
+                FormerKeyWatch.over(config.keyFile(), keys, notary, threads),
                 loop,
                 versions,
                 stopwatch,

@@ -1,6 +1,6 @@
 package coop.tidewater.node;
 
-/** The replica needs events that only its log still holds, which a start reads. Nothing is wrong with the disk. */
+/** The node needs a new start, as for events that only its log still holds, or for other keys. Nothing is wrong with the disk. */
 final class StrandedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

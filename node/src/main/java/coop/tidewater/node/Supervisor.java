@@ -185,7 +185,7 @@ public final class Supervisor implements AutoCloseable {
 
     private void repair(Throwable failure) {
         if (failure instanceof StrandedException) {
-            restartAfter(_ -> "the event log has what it needs");
+            restartAfter(_ -> "nothing is wrong with its disk");
             return;
         }
         boolean isDamage = isDamage(failure);

@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -604,6 +605,31 @@ class RecoveryTest {
 
         assertHoldsEverything(1);
         assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
+    }
+
+    /** Its data disk has died, and a spare machine has signed since. */
+    @Test
+    @Tag("long")
+    void aNodeGivesUpOldKeysThatHaveMovedOn() throws Exception {
+        Path signed = network.node(1).lastSigned().file();
+        byte[] beforeTheSpare = Files.readAllBytes(signed);
+        network.start(0, 1, 2);
+        payThrough(1);
+        network.start(3);
+        awaitReady(3);
+        network.kill(1);
+        network.wipe(1);
+        Files.write(signed, beforeTheSpare);
+        new RetiredKeys(network.node(1).keyFile()).retire();
+        NodeKeys.generate().write(network.node(1).keyFile());
+
+        network.start(1);
+        while (Arrays.equals(Files.readAllBytes(signed), beforeTheSpare)
+                && !network.outputOf(1).contains("on another machine")) {
+            Thread.sleep(100);
+        }
+
+        assertThat(signed).hasBinaryContent(beforeTheSpare);
     }
 
     @Test

@@ -114,7 +114,12 @@ public final class LastSigned {
                 && !Place.of(logged).isRivalOf(place);
     }
 
-    /** The same for a log of version 1. */
+    /** Whether the file names that event's slot, or a later one. */
+    public boolean reaches(Event own) {
+        return place != null && !place.isBefore(Place.of(own));
+    }
+
+    /** As {@link #isCoveredBy}, for a log of version 1. */
     public boolean isCoveredInVersion1By(V1Event logged) {
         return place != null
                 && !new Place(logged.epoch(), Hash.ZERO, logged.packedSlot()).isBefore(place)

@@ -41,6 +41,15 @@ public record RetiredKeys(Path keyFile) {
         }
     }
 
+    public void forgetRunningHere() throws IOException {
+        Files.deleteIfExists(note());
+    }
+
+    /** Whether the file itself is a retired one, and a note allows those. */
+    public boolean isTakenByTheNote() {
+        return keyFile.toString().endsWith(SUFFIX) && Files.exists(note());
+    }
+
     private Path note() {
         return keyFile.resolveSibling("ran-here");
     }
