@@ -656,6 +656,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [920](920-a-verdict-for-every-known-bug.md) A verdict for every known bug
 - [921](921-what-the-fixes-cost.md) What the fixes cost at the peak
 - [model](model-1-what-people-owe-each-other.md) A plain model of what people owe each other
+- [archive-1](bug-archive-1-a-young-archives-genesis.md) A flipped bit in a young archive's genesis kept it from starting
 - [attack1-2](bug-attack1-2-a-cut-manifest-dropped-a-table.md) Cutting a damaged manifest dropped a table unnoticed
 - [attack2-1](bug-attack2-1-a-join-stopped-half-way.md) A failed hand-over kept a new member from her account
 - [attack2-2](bug-attack2-2-a-second-webhook-got-nothing.md) Of two webhooks that differed only in their user, the second got nothing
@@ -675,6 +676,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients3-4](bug-clients3-4-a-text-with-a-format.md) A text's format was ignored
 - [clients3-5](bug-clients3-5-a-sorted-list-lost-names.md) A list that was sorted with its heading still lost names
 - [clients3-6](bug-clients3-6-another-columns-format.md) The command gave a cell another column's format
+- [clients4-1 and 2](bug-clients4-1-and-2-the-page-paid-a-rent-twice.md) In the next month, the page paid twice
+- [clients4-3 and 4](bug-clients4-3-and-4-a-liar-held-a-mirror-back.md) One liar held a mirror back for good
+- [clients4-5](bug-clients4-5-a-reader-read-private-posts.md) An account's reader could read its posts in private spaces
 - [clients-1](bug-clients-1-the-feed-stopped-at-a-bounce.md) The TypeScript feed stopped for good at a bounced rent
 - [clients-2](bug-clients-2-a-true-statement-was-rejected.md) `commons verify` rejected the TypeScript library's true statement
 - [clients-3](bug-clients-3-a-request-was-paid-twice.md) A request was paid twice, by the command's own advice
@@ -685,12 +689,15 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients-9](bug-clients-9-a-run-never-ended.md) A pay run sent a refused batch without end
 - [clients-10](bug-clients-10-three-sheets-misread.md) A time, a formula and a title were misread in silence
 - [clients-11](bug-clients-11-hidden-files-of-macos.md) A folder that was copied on macOS could not be listed
+- [Leads about the command, registers and webhooks](bug-clients-leads-late-repeats-and-links.md)
 - [core2-1](bug-core2-1-late-ballots-after-an-outage.md) After an outage, a ballot that was signed after the close was counted
 - [core2-2](bug-core2-2-receipts-forgotten-early.md) Receipts were forgotten early when snapshots were frequent
 - [core3-1](bug-core3-1-quota-stayed-spent-while-idle.md) On a quiet network, a spent quota never came back
 - [core3-2](bug-core3-2-a-board-voided-an-election.md) A board could void an election that it was losing
 - [core3-3](bug-core3-3-full-memory-stopped-payments.md) A co-op's full memory stopped a member's payments
 - [core3-4](bug-core3-4-restarts-in-turn-lose-texts.md) Nodes that restarted in turn lost the texts of posts with receipts
+- [core4-1](bug-core4-1-late-ballots-in-slow-rounds.md) While rounds were slow, late ballots were counted
+- [core4-2 and core4-3](bug-core4-2-a-spare-approval-stayed.md) What bylaws left behind
 - [door-1](bug-door-1-a-killed-mirror-lost-warnings.md) A killed mirror lost the warning that keys had changed
 - [door-2](bug-door-2-a-removed-key-kept-hearing.md) A key that had left an account still got its pushes
 - [fulldisk-1](bug-fulldisk-1-full-disks-on-every-node.md) Full disks on every node lost all receipts
@@ -701,45 +708,66 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-5](bug-k-5-months-of-rent-lapsed.md) Months of rent lapsed for want of room
 - [k-8](bug-k-8-a-text-counted-as-erased-while-a-seat-was-away.md) A text counted as erased while a seat that might hold it was away
 - [k-9](bug-k-9-a-late-disks-list-is-incomplete.md) After a loss of power, a late disk's list of lost actions is incomplete
+- [k-10](bug-k-10-lines-behind-a-gap.md) Lines behind a gap could not be imported
 - [k-11, k-10, k-55, k-57 and k-61](bug-k-11-what-a-rescue-and-the-move-still-leave.md) What a rescue and the move still leave to people
 - [k-14](bug-k-14-an-unreadable-part-with-a-lost-stripe.md) An unreadable part with a lost stripe was never mended
+- [k-15](bug-k-15-out-replaced-any-file.md) `--out` and `--receipt` replaced any file
 - [k-16](bug-k-16-abandoned-blocks-of-version-1.md) A liar could show a receipt of an epoch that a rescue under version 1 had abandoned
-- [k-17 and k-18](bug-k-17-a-forgotten-request.md) A request that the ledger does not remember can be paid again
+- [k-17 and k-18](bug-k-17-a-forgotten-request.md) A request that the ledger did not remember was paid again
 - [k-19](bug-k-19-a-liar-hides-the-move.md) A liar who hid the move from version 1 could have a request paid twice
 - [k-20](bug-k-20-rent-under-another-name.md) Rent under another name
+- [k-23](bug-k-23-a-second-folder-paid-again.md) An equal transfer from a second folder was paid again
 - [k-25](bug-k-25-old-evidence-accuses-an-honest-node.md) Version 1's evidence could accuse an honest node
 - [k-26](bug-k-26-block-time-stays-ahead.md) After clocks ran ahead, block time stays there
-- [k-28](bug-k-28-a-removal-lifts-a-ban.md) A removal can lift a ban that has just been made
+- [k-27](bug-k-27-a-mirrors-first-balance-after-a-rescue.md) A rescue during a mirror's first load gave a wrong balance
+- [k-28](bug-k-28-a-removal-lifts-a-ban.md) A removal could lift a ban that had just been made
 - [k-29](bug-k-29-a-ballot-changed-with-the-keys.md) A voter can change a ballot by changing keys
+- [k-31](bug-k-31-a-feed-left-entries-out.md) A node could leave entries out of an account's feed in TypeScript
 - [k-32](bug-k-32-forecasts-before-the-move.md) Before the move, a change of keys was forecast to keep the rent that it ended
 - [k-35](bug-k-35-an-audit-failed-a-sound-page.md) An audit could fail a sound page that was being written
-- [k-42](bug-k-42-retries-keep-starved-nodes-down.md) Retries keep starved nodes down long after the load has fallen
+- [k-42](bug-k-42-retries-keep-starved-nodes-down.md) Retries kept starved nodes down long after the load had fallen
 - [k-44 and k-46](bug-k-44-seeds-whose-history-stood-still.md) Seeds in which motions failed, or a node did not keep up
 - [k-44 and k-45](bug-k-45-repairs-that-waited.md) Repairs and editions that waited, and motions that waited for them
+- [k-48](bug-k-48-full-allowances-of-forks.md) 99 forkers with full allowances stop receipts for about 40 s
+- [k-50](bug-k-50-liars-raise-their-own-quota.md) On thin links, liars raised their own quota of pulls
 - [k-52](bug-k-52-a-closed-space-without-its-key-notes.md) A closed space took no more posts once its key notes were gone
+- [k-54](bug-k-54-a-ledger-that-gained-nothing.md) A node that returned into an overload stayed behind
 - [k-56](bug-k-56-a-slow-peer-holds-up-the-move.md) One slow peer could hold up a node's move for hours
 - [k-58](bug-k-58-a-rescue-can-be-held-up.md) A rescue can be held up
 - [k-59](bug-k-59-one-bad-checksum.md) One bad checksum made a node distrust its whole disk
+- [k-63](bug-k-63-a-storm-of-handshakes.md) A stall starts a storm of TLS handshakes that lasts as long as the load
 - [k-64](bug-k-64-what-liars-can-make-a-node-hold.md) Among 300 nodes, liars may be able to fill a node's heap
 - [k-66](bug-k-66-too-few-links.md) A node with too few links waits
+- [k-68, k-94, and a slow start](bug-k-68-slow-pages-slow-starts-and-texts-that-stay.md)
 - [k-69](bug-k-69-an-archives-first-address.md) A node read an archive only at its name's first address
-- [k-71 and others](bug-k-71-thefts-and-leaks-that-stay.md) Thefts, leaks and floods that stay
-- [k-73 and k-76](bug-k-73-stewards-and-thieves.md) What a steward or a thief can still take
+- [k-70](bug-k-70-slow-leaks.md) Slow leaks
+- [k-71](bug-k-71-a-third-could-spend.md) A third of the nodes could spend from any account
+- [k-72 and others](bug-k-71-thefts-and-leaks-that-stay.md) Thefts, leaks and floods that stay
+- [k-73 and k-76](bug-k-73-stewards-and-thieves.md) What a steward or a thief can take
 - [k-74, k-75 and k-101](bug-k-74-what-an-old-board-keeps.md) What an old board keeps
 - [k-79](bug-k-79-a-removed-device-in-a-large-space.md) A removed device read on in a large closed space
+- [k-81](bug-k-81-a-leaving-key-read-on.md) A stolen key read on until its removal was due
+- [k-86, k-83, k-92 and k-95](bug-k-86-crowded-blocks-and-small-leaks.md) Crowded blocks, small leaks and nuisances
 - [k-93](bug-k-93-a-forger-learns-used-numbers.md) A forger learns which numbers an account has used
-- [k-96](bug-k-96-a-lost-proof-of-a-fork.md) The proof of a fork is lost if all who hold it restart
+- [k-95 and k-30](bug-k-95-sealing-and-bounces.md) Sealing and bounces
+- [k-96](bug-k-96-a-lost-proof-of-a-fork.md) The proof of a fork was lost if all who held it restarted
 - [k-103](bug-k-103-a-hoard-signs-for-a-probe.md) The simulator's hoards forged a probe's action
 - [k-106](bug-k-106-a-stale-pid-and-old-rescue-papers.md) A stale `pid` file, and version 1's rescue papers
 - [model-1 to 3](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md) Rents without room, and after an upgrade
 - [model-4 and 6](bug-model-4-and-6-parts-and-held-arrears.md) Parts and held arrears
 - [model-5](bug-model-5-no-sealed-payment-after-a-forgiven-rent.md) No sealed payment went to a landlord whose rent was forgiven and had ended
+- [model-7](bug-model-7-a-bare-row-reached-an-invoice.md) A row without a reference reached an invoice
 - [operate2-1](bug-operate2-1-lost-actions-hit-other-things.md) After a rescue, resent actions erased another post, voted in another poll and paid another member
 - [operate2-2 and clients2-8](bug-operate2-2-a-folder-keeps-a-given-up-account.md) After a rescue, `commons pay dana` paid a stranger
 - [operate2-3](bug-operate2-3-a-half-paid-run-at-the-move.md) A treasury's half-paid run could not cross the move from version 1
 - [operate3-1](bug-operate3-1-a-failed-repair-wrote-zeros.md) A failed repair wrote zeros over a sound shard
 - [operate3-2](bug-operate3-2-a-bad-sector.md) A bad sector kept a node out for good
+- [What was left of operate3-2](bug-operate3-2b-a-sector-goes-bad-under-a-running-node.md) A sector that goes bad under a running node
 - [operate3-3](bug-operate3-3-a-restart-before-the-vote-on-new-keys.md) A node that restarted before the vote on its new keys stayed out
+- [operate4-1](bug-operate4-1-a-full-disk-of-shards-kept-erased-texts.md) A full disk of shards kept erased texts
+- [operate4-2](bug-operate4-2-new-keys-and-a-lost-ledger.md) A node that lost its ledger before the vote on its new keys stayed out
+- [operate4-4](bug-operate4-4-audit-and-prune-after-a-torn-write.md) `audit` and `prune` called a torn ledger corrupt
+- [operate4-5](bug-operate4-5-a-change-of-keys-stalls-the-network.md) A change of keys with one node down stopped the network for a minute
 - [operate-1](bug-operate-1-prune-before-the-move.md) `prune` locked a node of version 1 out of its network
 - [operate-2](bug-operate-2-an-unpaid-rent-called-paid.md) In the month of the move, an unpaid rent was called paid
 - [operate-3](bug-operate-3-no-new-node-key.md) `coop init --new-node-key` made no key
@@ -759,6 +787,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [page-3](bug-page-3-one-invoices-amount-in-anothers-field.md) One invoice's typed amount appeared in another's field
 - [page-4](bug-page-4-four-small-faults.md) The page offered what could not be done, and lost a refused post
 - [promises-2](bug-promises-2-a-distant-node-is-needed.md) One slow node and one crash stopped receipts for minutes
+- [After two rescues, a stranger's account passed for an old one](bug-rescue-links-after-two-rescues.md)
 - [review-1](bug-review-1-a-decoy-starves-pulls.md) One liar's decoy stopped all blocks
 - [rules-1](bug-rules-1-the-last-account-leaves.md) Every node halted after a co-op's last account had left
 - [rules-2 and rules-8](bug-rules-2-and-8-a-settled-month-came-back.md) A settled month of rent was owed again
@@ -770,13 +799,18 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rules-10](bug-rules-10-a-treasurys-key-named-a-reader.md) A treasury's own key named a reader
 - [Leads from the test of the ledger's rules](bug-rules-leads-closed-accounts.md)
 - [shards-1 and history-1](bug-shards-1-a-newcomer-claimed-what-it-never-fetched.md) A newcomer claimed shards that it never fetched
+- [shards-2](bug-shards-2-what-waits-for-the-scrub.md) What waits for the scrub
 - [storage-1](bug-storage-1-a-hung-disk-said-serving.md) A node whose disk hung said that it served
+- [What was left of storage-1](bug-storage-1b-a-ledger-that-hangs-alone.md) A ledger that hangs alone
 - [storage-2](bug-storage-2-snapshots-out-of-step.md) After a change of `snapshot-blocks`, no two nodes offered one snapshot
 - [storage-3](bug-storage-3-damaged-lines-were-never-mended.md) Damaged statement lines were logged, and never mended
 - [storage-4](bug-storage-4-a-full-disk-cost-the-ledger.md) A full disk cost a node its ledger
 - [storage-5](bug-storage-5-zeros-in-the-manifest.md) Zeros at the end of RocksDB's manifest passed for damage
 - [storage-6](bug-storage-6-a-hole-in-the-log.md) RocksDB went on after a hole in its log
+- [storage-7](bug-storage-7-a-manifest-that-was-cut-short.md) A manifest that was cut short dropped a table unnoticed
+- [storage-8](bug-storage-8-a-failed-sync-was-read-back.md) What a sync had failed to write was read back
 - [tests-1](bug-tests-1-a-first-read-missed-a-tests-limit.md) A first read from an archive missed a test's limit
+- [tests-2](bug-tests-2-two-that-failed-on-a-busy-machine.md) Two tests failed on a busy machine
 - [upgrade-1](bug-upgrade-1-a-slow-clock-blocks-the-outbox.md) In a private network, a device whose clock was an hour behind could never settle an expired action
 - [user-1](bug-user-1-a-first-rent-paid-ahead.md) A first rent that was paid ahead was collected again
 - [user-2](bug-user-2-a-total-became-a-member.md) A register's total became a member, and was paid
