@@ -6,6 +6,7 @@
 
 **Test.** `BeyondTheFaultModelTest.aFetchedBlockThatGaveAReceiptOutlastsALossOfPower`, which was expected to fail until then.
 
-**Cost.** A node that catches up by blocks waits for one sync for each.
+**Cost.** A node that catches up by blocks waits for syncs. At first there was one for each block. A tester of the fix read that a disk whose sync lasts as long as a round would then never catch up.
+So all fetched blocks whose certificates are waiting share one (`fetchedBlocksShareOneSync`). That hang was not run on real nodes.
 
 **Left.** A log of version 1 is still not read for the list.

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import java.util.function.Consumer;
 
@@ -23,6 +24,7 @@ final class Checkpointer {
     private Batch sinceCheckpoint = new Batch();
     private long bodyBytesSinceCheckpoint;
     private BlockHeader lastSynced;
+    private long savedAheadHeight;
     private Manifest manifest;
     private volatile Anchor durable;
 
@@ -38,20 +40,20 @@ final class Checkpointer {
         this.manifest = shelve();
     }
 
-    /**
-     * Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts.
-     *
-     * @param isTheOnlyRecord of those receipts on this node. It is then synced first
-     */
-    void publish(Receipts receipts, BlockMaker.Link link, boolean isTheOnlyRecord) {
-        var block = new Batch();
-        History.save(receipts.block(), link, block);
-        if (isTheOnlyRecord) {
-            // Apart from its posts' texts, so that no reader waits for the disk. Its signers have those.
-            disk.submit(block);
-            sync();
+    /** For a block that is to be synced before it is published. Not with its posts' texts, or readers would wait for the disk. Its signers have those. */
+    void saveAhead(CertifiedHeader block, BlockMaker.Link link) {
+        var batch = new Batch();
+        History.save(block, link, batch);
+        disk.submit(batch);
+        savedAheadHeight = block.header().height();
+    }
+
+    /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
+    void publish(Receipts receipts, BlockMaker.Link link) {
+        var withBlock = new Batch();
+        if (receipts.block().header().height() > savedAheadHeight) {
+            History.save(receipts.block(), link, withBlock);
         }
-        Batch withBlock = isTheOnlyRecord ? new Batch() : block;
         advance(receipts, link, withBlock, () -> disk.submitInBulk(withBlock));
         BlockHeader header = receipts.block().header();
         if (header.endsEpoch()) {

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -28,6 +32,30 @@ class BeyondTheFaultModelTest {
         disk.losePower();
 
         assertThat(open(disk).receipt(payment)).isPresent();
+    }
+
+    @Test
+    void fetchedBlocksShareOneSync() {
+        List<Hash> payments = Stream.generate(() -> pay().actionId(0)).limit(5).toList();
+        MemoryStore disk = town.founded.copy();
+        Ledger follower = open(disk);
+        var waiting = new ArrayDeque<CertifiedHeader>();
+        for (Block block : ledger.blocks(1, Long.MAX_VALUE)) {
+            follower.replay(block);
+            waiting.add(block.certified());
+        }
+
+        follower.certify(waiting.remove(), waiting);
+        assertThat(open(disk.copy()).certified().header())
+                .isEqualTo(ledger.certified().header());
+        while (!waiting.isEmpty()) {
+            follower.certify(waiting.remove(), waiting);
+        }
+
+        assertThat(payments).allMatch(payment -> follower.receipt(payment).isPresent());
+        disk.losePower();
+        Ledger reopened = open(disk);
+        assertThat(payments).allMatch(payment -> reopened.receipt(payment).isPresent());
     }
 
     @Test
