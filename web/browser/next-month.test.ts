@@ -1,6 +1,16 @@
 /** What keeps a rent from being paid twice must hold in the next month too. */
 import { expect } from "@playwright/test";
-import { test } from "./town.ts";
+import { test as base } from "./network.ts";
+import { Town } from "./town.ts";
+
+/** Each moves its network's clock, so it can share that with no other test. */
+const test = base.extend<{ town: Town }>({
+  town: async ({ network, browser }, use) => {
+    await network.decide({ kind: "issue", recipient: network.member("steward").account, amount: 1_000_000n });
+    await use(new Town(network, browser));
+  },
+});
+test.use({ isPrivate: true });
 
 const today = new Date();
 const DAYS_TO_THE_NEXT_TENTH = Math.round(
