@@ -16,9 +16,9 @@
 | Refuse a request that has no room | A steward could then stop every member's requests |
 | Never forget | The state would outgrow its quotas |
 
-**Cost.** Such an account holds up to 4 KiB that no quota counts. The filter is never emptied. By calculation it refuses one unpaid request or row in 200,000 after 1,000 dropped marks, one in 200 after 3,000, and half after 10,000. With room, an account keeps at least 87,000 marks before it drops one.
+**Cost.** Such an account holds up to 4 KiB that no quota counts. The filter is emptied 400 days after its last mark, as an invoice is forgotten. A row or a newly dated request can then pay those terms again. By calculation it refuses one unpaid request or row in 200,000 after 1,000 dropped marks, one in 200 after 3,000, and half after 10,000. With room, an account keeps at least 87,000 marks before it drops one.
 
-Version 2 kept no filter. If it dropped any of a payer's marks, all of that payer's rows with a reference are refused for good, unless they go to a claim (`norByARowIfVersion2HasDroppedIt`). Transfers and rows without a reference always pay.
+Version 2 kept no filter. If it dropped any of a payer's marks, all of that payer's rows with a reference are refused for 400 days from the newest one's date, unless they go to a claim (`norByARowIfVersion2HasDroppedIt`). So undated requests that version 2 dropped are not covered. At first neither doubt ever ended, which would have broken a working payroll for good. Transfers and rows without a reference always pay.
 
 **Still open.** A row's mark goes without a trace, so an equal request that is made after that row is paid. Rows in the filter would fill it with one payroll, and stop that payer's requests. No state of a fixed size can do both: once there are more sets of paid rows than states, two sets share a state, and a request that is in only one is either paid twice or refused though new. `aRowWhoseMarkHadNoRoomStopsARequestThatIsMadeLater` is expected to fail.
 

@@ -8,3 +8,5 @@
 
 **Test.** "the library and the command seal a payment to a landlord whose rent was forgiven and has ended".
 It fails without the fix. The tester's script passes.
+
+A tester then read that 64 plain references to one landlord pushed those marks off the list. They now take the place of the oldest lines' marks (`PublicNamesTest`, `dues.test.ts`).

@@ -58,11 +58,16 @@ export async function otherNamesOf(
   if (byFolded.has(foldName(transfer.reference ?? ""))) return undefined;
   // A rent that was forgiven and has ended is in no list and on no line.
   if (hasSettledName(own, { name: transfer.reference ?? "", recipient })) return undefined;
-  const settled = new Set(settledNamesOf(own, accessOf(own, time), recipient));
-  const beginningOf = (name: string) => toHex(markOf(name)).slice(0, 6);
-  for (const name of byFolded.values()) settled.delete(beginningOf(name));
-  const unnamed = [...settled].map((beginning) => fromHex(beginning.padEnd(16, "0")));
-  return [...[...byFolded.values()].map(markOf), ...unnamed].slice(0, MAX_OTHER_NAMES);
+  return listed([...byFolded.values()].map(markOf), settledNamesOf(own, accessOf(own, time), recipient));
+}
+
+/** The last marks are of old lines, which may name nothing. So they give way to the beginnings of settled rents' marks. */
+export function listed(marks: readonly Uint8Array[], settled: readonly string[]): Uint8Array[] {
+  for (const kept = marks.slice(0, MAX_OTHER_NAMES); ; kept.pop()) {
+    const unnamed = [...new Set(settled)].filter((start) => !kept.some((mark) => toHex(mark).startsWith(start)));
+    const all = [...kept, ...unnamed.map((start) => fromHex(start.padEnd(16, "0")))];
+    if (all.length <= MAX_OTHER_NAMES) return all;
+  }
 }
 
 /** Whether an `Outbox` would leave its reference plain. */

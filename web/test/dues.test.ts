@@ -6,8 +6,9 @@ import { markOf } from "../src/claims.ts";
 import { hasSettledName, settledNamesOf } from "../src/collected.ts";
 import { markOf as hashOf } from "../src/crypto.ts";
 import { accessOf, type Client, Dues, type Query, queries, type Reading } from "../src/index.ts";
+import { listed } from "../src/references.ts";
 import { CLAIMED_THROUGH, OWED_THROUGH, sorts } from "../src/sorts.ts";
-import { text, varint } from "../src/wire.ts";
+import { text, toHex, varint } from "../src/wire.ts";
 
 const [TENANT, LANDLORD] = [4n, 9n];
 const [MARCH, MAY] = [70n * 86_400_000n, 130n * 86_400_000n];
@@ -63,4 +64,12 @@ test("a rent that version 2 settled is known by its name, and a sealed transfer 
     [true, false],
   );
   assert.deepEqual(settledNamesOf(payer, accessOf({ key }, MAY), 5n), ["000000"]);
+});
+
+test("many plain references do not push a settled rent out of a sealed transfer's names", () => {
+  const names = listed(
+    Array.from({ length: 100 }, (_, each) => markOf(`No. ${each}`)),
+    ["abcdef"],
+  ).map(toHex);
+  assert.deepEqual([names.length, names.at(-1)], [64, "abcdef0000000000"]);
 });

@@ -41,9 +41,19 @@ public final class PublicNames {
                 own.collected().explainedBy(own.accessAt(reading.block().timeMillis()));
         return marks.contains(ClaimKey.markOf(reference)) || settled.hasName(reference, recipient)
                 ? Optional.empty()
-                : Optional.of(Stream.concat(marks.stream(), settled.namesBesides(recipient, marks).stream())
-                        .limit(SealedTransfer.MAX_NAMES)
-                        .toList());
+                : Optional.of(listed(marks, settled, recipient));
+    }
+
+    /** The last marks are of old lines, which may name nothing. So they give way to the settled rents. */
+    static List<Long> listed(List<Long> marks, Collected settled, long recipient) {
+        for (int count = Math.min(marks.size(), SealedTransfer.MAX_NAMES); ; count--) {
+            List<Long> kept = marks.subList(0, count);
+            List<Long> all = Stream.concat(kept.stream(), settled.namesBesides(recipient, kept).stream())
+                    .toList();
+            if (all.size() <= SealedTransfer.MAX_NAMES) {
+                return all;
+            }
+        }
     }
 
     /** It reads them all, since asking for one name's hash would let a node guess it. */

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.PublicKey;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +46,8 @@ final class DebtModel {
     private final Map<Long, Long> balances = new HashMap<>();
     /** With the time at which each was made. */
     private final Map<Request, Long> paidRequests = new HashMap<>();
+
+    private final Map<Request, Long> paidMillis = new HashMap<>();
 
     /** With the times at which they were paid. */
     private final Map<Request, Set<Long>> paidRows = new HashMap<>();
@@ -129,11 +132,14 @@ final class DebtModel {
         if (!signed.isSearched() && request.madeSecond() <= lastSecondOfVersion1) {
             first = paidInVersion1.contains(terms) ? REFUSED : first.or(Verdict.CANNOT_TELL, true);
         }
-        ModelAnswer answer = first.then(() -> paidRequests.put(terms, request.madeSecond()));
+        ModelAnswer answer = first.then(() -> {
+            paidRequests.put(terms, request.madeSecond());
+            paidMillis.put(terms, nowMillis);
+        });
         if (timesOf(terms).findAny().isPresent()) {
             // A row's mark may go without a trace, and a request that is made afterwards is then a new one.
             boolean mayPassForNew = mayHaveForgotten(payer)
-                    && !paidRequests.containsKey(terms)
+                    && (!paidRequests.containsKey(terms) || mayHaveLapsed(terms))
                     && timesOf(terms).allMatch(time -> time < request.madeSecond());
             ModelAnswer repeat = repeat(terms, request.madeSecond());
             answer = mayPassForNew ? answer.or(repeat) : repeat;
@@ -182,12 +188,18 @@ final class DebtModel {
         var terms = new Request(tab, row.amount());
         ModelAnswer answer = payByName(tab, row.amount(), isBare);
         if (!isBare && isOrdinary(tab) && paidRequests.containsKey(terms)) {
-            answer = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer));
+            ModelAnswer refusal = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer));
+            answer = mayHaveLapsed(terms) ? answer.or(refusal) : refusal;
         }
         return isBare
                 ? answer
                 : answer.then(() ->
                         paidRows.computeIfAbsent(terms, _ -> new HashSet<>()).add(nowMillis / 1000));
+    }
+
+    private boolean mayHaveLapsed(Request paid) {
+        return mayHaveForgotten(paid.tab.debtor)
+                && Duration.ofMillis(nowMillis - paidMillis.get(paid)).toDays() >= 400;
     }
 
     private boolean mayHaveForgotten(long payer) {

@@ -389,6 +389,24 @@ class OwedOrPaidTest {
         return perform(TENANT, new SealedTransfer(1, Opening.of("Eggs").commitment(), names, envelope));
     }
 
+    @Test
+    void eitherDoubtEndsAfter400DaysHoweverManyRowsArePaidMeanwhile() {
+        foundInVersion2();
+        payRequestsWithoutRoom(40);
+        upgrade();
+        byNewRequest("No. 40");
+        passDays(367);
+        assertThat(byRow("May", 1, "Wage")).as("400 days after No. 7 was made").isEqualTo(CANNOT_TELL);
+        passDays(1);
+        assertThat(byRow("June", 1, "Wage")).isEqualTo(DONE);
+
+        passDays(32);
+        assertThat(List.of(byRow("July", 1, "Wage"), byRow("Bills", 1, "No. 8")))
+                .containsExactly(DONE, CANNOT_TELL);
+        passDays(1);
+        assertThat(byRow("More bills", 1, "No. 8")).isEqualTo(DONE);
+    }
+
     private Verdict byNewRequest(String reference) {
         return perform(TENANT, new Operation.PayRequest(LANDLORD, 1, reference, town.nowMillis() / 1000));
     }

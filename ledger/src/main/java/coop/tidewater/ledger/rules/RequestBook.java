@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.PaidRequests;
@@ -18,13 +19,14 @@ final class RequestBook {
     private final Records.Array<Account> accounts;
     private final Trees trees;
     private final Meter meter;
-
+    private final long day;
     private final boolean keepsRequests;
 
     /** A row's mark goes first. Forgetting it only refuses old requests, while each forgotten request puts others in doubt. */
     private final Comparator<PaidRequests.Entry> forgetting;
 
-    RequestBook(Records records, Trees trees, Meter meter) {
+    RequestBook(Records records, Trees trees, Meter meter, long timeMillis) {
+        this.day = Claim.dayAt(timeMillis);
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
@@ -43,9 +45,13 @@ final class RequestBook {
 
     /** Version 2's rules know of none. */
     DroppedRequests droppedBy(long payer) {
-        return keepsRequests && summaryOf(payer).completeFromSecond() > 0
-                ? trees.of(Sorts.DROPPED_REQUESTS, payer).get(true).orElse(DroppedRequests.UNKNOWN)
-                : DroppedRequests.NONE;
+        PaidRequests summary = keepsRequests ? summaryOf(payer) : PaidRequests.NONE;
+        return summary.completeFromSecond() == 0
+                ? DroppedRequests.NONE
+                : trees.of(Sorts.DROPPED_REQUESTS, payer)
+                        .get(true)
+                        .orElseGet(() -> DroppedRequests.before(summary))
+                        .on(day);
     }
 
     /** It never fails for room. The co-op alone answers for these entries, so that they cost no member a rent. */
@@ -64,20 +70,20 @@ final class RequestBook {
             after = new PaidRequests(
                     Math.max(before.completeFromSecond(), forgotten.getValue().madeSecond() + 1), before.count());
             if (keepsRequests) {
-                noteDropped(payer, forgotten, before.completeFromSecond() == 0);
+                noteDropped(payer, forgotten);
             }
         }
         trees.of(Sorts.REQUESTS_SUMMARY, payer).put(true, after);
         meter.holdForCoop(account.coop(), Prices.of(after) - Prices.of(before));
     }
 
-    private void noteDropped(long payer, Map.Entry<Long, PaidRequests.Entry> mark, boolean isTheFirst) {
+    /** Before the summary changes, which until then says what version 2 dropped. */
+    private void noteDropped(long payer, Map.Entry<Long, PaidRequests.Entry> mark) {
         Entries<Boolean, DroppedRequests> dropped = trees.of(Sorts.DROPPED_REQUESTS, payer);
-        if (isTheFirst) {
-            dropped.put(true, DroppedRequests.NONE);
-        }
         if (!mark.getValue().byRow()) {
-            dropped.put(true, dropped.get(true).orElse(DroppedRequests.UNKNOWN).with(mark.getKey()));
+            dropped.put(true, droppedBy(payer).with(mark.getKey(), day));
+        } else if (dropped.get(true).isEmpty()) {
+            dropped.put(true, droppedBy(payer));
         }
     }
 

@@ -19,7 +19,7 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
     public static final int LAST_DAY = 2_932_896;
 
     /** So long after an invoice has ended, its name is free again. */
-    private static final int KEPT_DAYS = 400;
+    public static final int KEPT_DAYS = 400;
 
     /** The debtor's. An invoice is not owed until it is accepted, though it can be paid. */
     public enum Consent {

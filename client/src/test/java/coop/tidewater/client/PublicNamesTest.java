@@ -1,0 +1,25 @@
+package coop.tidewater.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.access.Collected;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.claim.ClaimKey;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PublicNamesTest {
+    @Test
+    void manyPlainReferencesDoNotPushOutASettledRent() {
+        Collected settled = Collected.NONE.with("Rent", 9, 5);
+        List<Long> plain = IntStream.range(0, 100)
+                .mapToObj(each -> ClaimKey.markOf("No. " + each))
+                .toList();
+
+        List<Long> listed = PublicNames.listed(plain, settled, 9);
+
+        assertThat(listed).hasSize(SealedTransfer.MAX_NAMES);
+        assertThat(settled.hasBesides(9, 5, listed)).isFalse();
+    }
+}
