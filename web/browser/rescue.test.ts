@@ -103,8 +103,7 @@ test("an outbox sends a lost action again only if all that it names is older tha
     await network.commons("poll", "open", "0", `${name}?`, "--quorum", "1", "--until", inAMonth, "--as", "bob");
     return network.member(name).account;
   };
-  // The first number that the restart does not retire.
-  const newcomer = (await make("dana")) + 1000n;
+  const newcomer = await make("dana");
   const lost: Operation[] = [
     { kind: "transfer", recipient: newcomer, amount: 200n, reference: undefined },
     { kind: "erase", post: 0n, proof: undefined },
@@ -118,7 +117,7 @@ test("an outbox sends a lost action again only if all that it names is older tha
   for (const operation of lost) await before.act(operation);
 
   await network.skipDays(0, () => rescueFrom(backup, network));
-  expect(await make("erin")).toBe(newcomer);
+  expect(await make("erin")).toBe(newcomer + 1000n);
   const bob = network.member("bob");
   await bob.client.readAs(bob.account, bob.key).read(queries.governance());
   const errands = await new Outbox(bob, store).resumeGivenUp();

@@ -9,6 +9,9 @@ import { queries } from "./queries.ts";
 import { sorts } from "./sorts.ts";
 import { toHex } from "./wire.ts";
 
+/** A restart adds so many closed ones, from version 3. */
+const RETIRED_ACCOUNTS = 1000n;
+
 /** The fields of operations, at any depth, that hold such numbers. */
 const FIELDS = {
   accounts: ["account", "accounts", "recipient", "payer", "member", "reader", "treasury", "party", "bookkeeper"],
@@ -28,7 +31,8 @@ function numbersIn(value: unknown, fields: readonly string[], isWanted = false):
 export async function namesOnlyOlderThings(client: Client, operation: Operation, trying: Trying): Promise<boolean> {
   const [now] = await client.readNewest([queries.governance()], trying);
   // Any of them may be the one that gave the action up.
-  const restart = client.verifier.restartsFrom(0n)[0];
+  const restarts = client.verifier.restartsFrom(0n);
+  const [restart] = restarts;
   if (!now?.value || !restart || now.position < restart.position) return false;
   // Each thing that was made since has taken a position.
   const older = (count: bigint, position = now.position) => count - (position - restart.position);
@@ -40,7 +44,8 @@ export async function namesOnlyOlderThings(client: Client, operation: Operation,
   const remaining = now.value.roster.seats.filter(({ id, operatorKey }) => founders.get(id) === toHex(operatorKey));
   const operators = now.value.operators.filter(({ seatId }) => remaining.some(({ id }) => id === seatId));
   const [first = -1n] = operators.map(({ account }) => account).sort((one, other) => Number(one - other));
-  const oldAccounts = first < older(accounts.count) ? older(accounts.count) : first + 1n;
+  const counted = older(accounts.count - RETIRED_ACCOUNTS * BigInt(restarts.length));
+  const oldAccounts = first < counted ? counted : first + 1n;
   if (!areBelow(oldAccounts, FIELDS.accounts)) return false;
   if (!areBelow(older(spaces.count), FIELDS.spaces) || !areBelow(older(posts.count), FIELDS.posts)) return false;
 

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-s875vPDesqYVnBsdu+5uRjk8gCjfAKEc0+PfBwOPk1I=";
+const PAGE_HASH = "sha256-15d/jNIRinE/LGcPsChn/I6OpSPO/HoyZNb4LUJtN78=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
