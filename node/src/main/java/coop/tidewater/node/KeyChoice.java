@@ -19,7 +19,10 @@ import java.util.Optional;
  */
 final class KeyChoice {
     private static final long FIRST_PATIENCE_MILLIS = 10_000;
-    private static final long MAX_PATIENCE_MILLIS = 60_000;
+    private static final long MAX_PATIENCE_MILLIS = 240_000;
+
+    /** Far shorter, or nodes that need each other might never be on their seated keys together. */
+    private static final long MAX_UNSEATED_MILLIS = 20_000;
 
     private final NodeConfig config;
     private Path chosen;
@@ -55,7 +58,8 @@ final class KeyChoice {
             return false;
         }
         linkedSinceMillis = Long.MAX_VALUE;
-        lookMillis = Math.min(lookMillis, nowMillis + patienceMillis);
+        long waitMillis = isSeated ? patienceMillis : Math.min(patienceMillis, MAX_UNSEATED_MILLIS);
+        lookMillis = Math.min(lookMillis, nowMillis + waitMillis);
         if (nowMillis < lookMillis) {
             return false;
         }

@@ -140,6 +140,18 @@ class KeyChoiceTest {
         assertThat(choice.config().keyFile()).isEqualTo(present);
     }
 
+    @Test
+    void oneThatStaysCutOffIsMostlyOnItsSeatedKeys() {
+        runHereOnTheOldKeys();
+        long unseatedMillis = 0;
+        while (nowMillis < 3_600_000) {
+            long beganMillis = nowMillis;
+            unseatedMillis += nextKeys(beforeTheVote, 0).equals(retired) ? nowMillis - beganMillis : 0;
+        }
+
+        assertThat(unseatedMillis).isBetween(1L, nowMillis / 10);
+    }
+
     private void runHereOnTheOldKeys() {
         assertThat(choice.changes(NodeKeys.read(retired), beforeTheVote, 3, 0)).isFalse();
     }
