@@ -2,8 +2,10 @@
 
 A tester of the operators' tools found these by reading. Each was then shown in `ShardHoldersTest`, and none on real nodes. The scrub reads a period every two seconds, so a year's take two weeks.
 
-**Mended: a kill while an old edition was deleted left its erased text.** The head went first, and a start looks for surplus heads. Heads now go last. The test failed without that.
+**A kill while an old edition was deleted left its erased text.** The head went first, and a start looks for surplus heads. Heads now go last. The test failed without that.
 
-**Open: a read error at several peers makes a new disk call a period lost.** It is then ready without it, and only the scrub tries again. The error must last some 15 s, on so many seats that too few shards can be read. Its test is expected to fail.
+**A read error at several peers made a new disk call a period lost,** and only the scrub tried again. One lost period is now tried every 30 s, and all once any comes back. While the error lasts the node is still ready without them, since such peers answer like ones that have nothing.
 
-**Open: a node that starts on files that were cut short says that it is ready.** A start goes by their names. Their right lengths are in the heads, of which a year has half a million, and no cheaper check was tried. Its test is expected to fail.
+**A node that started on files that were cut short said that it was ready.** A start now holds the lengths of 1,024 periods' files against their heads, and of all once one is short. In a longer history a single short file may still wait for the scrub.
+
+The last two tests were expected failures first.

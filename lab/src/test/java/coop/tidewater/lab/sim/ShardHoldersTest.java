@@ -30,7 +30,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a seat says of its shards, to the ledger and to its operator, is what its disk has. */
 class ShardHoldersTest {
@@ -286,9 +285,6 @@ class ShardHoldersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-shards-2: only the scrub tries a lost period again",
-            withExceptions = AssertionError.class)
     void periodsThatAPassingErrorMadeSeemLostAreFetchedSoonAfterIt() {
         ShardedNetwork network = withHistory(0);
         while (network.periods().sealing().periods() < 100) {
@@ -311,9 +307,6 @@ class ShardHoldersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-shards-2: a start goes by the names of the files",
-            withExceptions = AssertionError.class)
     void aSeatThatStartsOnFilesThatWereCutShortIsNotBackUntilTheyAreMended() {
         ShardedNetwork network = withHistory(0);
         ShardedNetwork.Peer peer = network.peers.get(3);

@@ -58,6 +58,11 @@ public record Section(Kind kind, ShardPlacement placement, long bytes, List<Hash
         return stripe % STRIPES_PER_PART * fullLayout().storedBytes();
     }
 
+    public int bytesOf(int part) {
+        int last = stripesOf(part).max().orElseThrow();
+        return offsetInPart(last) + stripe(last).layout().storedBytes();
+    }
+
     /** A part is named by what it holds. So editions share those that have not changed, and none writes over another's. */
     public Hash nameOf(int part) {
         var out = new Encoder().choice(kind).varint(part);

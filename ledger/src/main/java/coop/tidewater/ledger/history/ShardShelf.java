@@ -120,6 +120,15 @@ public final class ShardShelf {
                 }));
     }
 
+    /** By their lengths alone. */
+    public boolean hasPartsInFull(Contents edition) {
+        return edition.sections().stream()
+                .allMatch(section -> IntStream.range(0, section.parts())
+                        .allMatch(part -> store.size(nameOf(edition.period(), "part", section.nameOf(part)))
+                                        .orElse(0)
+                                >= section.bytesOf(part)));
+    }
+
     public boolean canReadHeadsOf(long period) {
         return editionsNear(period).getOrDefault(period, Set.of()).stream()
                 .allMatch(digest -> head(period, digest).isPresent());

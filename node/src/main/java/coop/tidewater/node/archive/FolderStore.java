@@ -2,7 +2,6 @@ package coop.tidewater.node.archive;
 
 import coop.tidewater.ledger.archive.ListableStore;
 import coop.tidewater.ledger.archive.UnreadableException;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -39,8 +38,12 @@ public record FolderStore(Path folder) implements ListableStore {
 
     @Override
     public OptionalLong size(String name) {
-        File file = folder.resolve(name).toFile();
-        return file.isFile() ? OptionalLong.of(file.length()) : OptionalLong.empty();
+        Path file = folder.resolve(name);
+        try {
+            return Files.isRegularFile(file) ? OptionalLong.of(Files.size(file)) : OptionalLong.empty();
+        } catch (IOException gone) {
+            return OptionalLong.empty();
+        }
     }
 
     @Override

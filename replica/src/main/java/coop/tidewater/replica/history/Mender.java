@@ -175,10 +175,7 @@ final class Mender {
     private void store(long period, Section section, int part, Map<Integer, Shard> byStripe, boolean isWhole) {
         Hash name = section.nameOf(part);
         Optional<byte[]> readable = shelf.readablePart(period, name);
-        int last = section.stripesOf(part).max().orElseThrow();
-        byte[] mended = Arrays.copyOf(
-                readable.orElseGet(() -> shelf.part(period, name)),
-                section.offsetInPart(last) + section.stripe(last).layout().storedBytes());
+        byte[] mended = Arrays.copyOf(readable.orElseGet(() -> shelf.part(period, name)), section.bytesOf(part));
         byStripe.forEach((stripe, shard) -> {
             byte[] bytes = shard.bytes(section.stripe(stripe).layout());
             System.arraycopy(bytes, 0, mended, section.offsetInPart(stripe), bytes.length);

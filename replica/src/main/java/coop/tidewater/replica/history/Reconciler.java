@@ -44,6 +44,9 @@ public final class Reconciler {
     /** A period is read back so often: at the target's size, all of a year's within two weeks. */
     private static final int SCRUB_MILLIS = 2_000;
 
+    /** One lost period is tried so often, since a seat that cannot read its disk answers like one that has nothing. */
+    private static final int LOST_RETRY_MILLIS = 30_000;
+
     private static final long HELD_BACK_UNTIL_TOLD_MILLIS = 3_600_000;
 
     private final SealingView state;
@@ -61,6 +64,8 @@ public final class Reconciler {
     /** A period of which a peer has asked for cells in vain. Any thread may set it. */
     private volatile long doubted = -1;
 
+    private long retriedLost;
+    private long lostRetryMillis;
     private long scrubbed;
     private long scrubMillis;
     private boolean putsOffCoding;
@@ -146,6 +151,7 @@ public final class Reconciler {
             tasks.values().forEach(PeriodTask::endPause);
         }
         scrubIfDue(periods);
+        retryALostOneIfDue();
         remains.tick(number -> !tasks.containsKey(number) || !taskFor(number).isBusy());
         var inTurn = new LinkedHashSet<>(new TreeSet<>(periods.sealing().open()));
         inTurn.addAll(tasks.reversed().keySet());
@@ -176,6 +182,16 @@ public final class Reconciler {
 
     private PeriodTask taskFor(long number) {
         return tasks.computeIfAbsent(number, _ -> PeriodTask.unbegun(number, tools));
+    }
+
+    private void retryALostOneIfDue() {
+        if (clock.nowMillis() >= lostRetryMillis && tasks.size() < 2 * MAX_TASKS) {
+            lostRetryMillis = clock.nowMillis() + LOST_RETRY_MILLIS;
+            survey.lostAfter(retriedLost).ifPresent(number -> {
+                retriedLost = number;
+                taskFor(number);
+            });
+        }
     }
 
     private void scrubIfDue(Periods periods) {

@@ -27,6 +27,9 @@ final class ShelfSurvey {
     /** A ledger that gains more between two steps may have passed editions that opened and closed. */
     private static final int MAX_BLOCKS_PER_STEP = 256;
 
+    /** A start looks at the lengths of so many periods' files, and at all if one of them was cut short. */
+    private static final int PERIODS_MEASURED = 1024;
+
     private final int self;
     private final ShardShelf shelf;
 
@@ -60,6 +63,7 @@ final class ShelfSurvey {
     /** It has seen all at least once since anything made it doubt its store. A change of roster does not. */
     private boolean knowsItsStore;
 
+    private boolean hasFoundAShortPart;
     private long count;
     private long steps;
 
@@ -156,13 +160,25 @@ final class ShelfSurvey {
         int sections = (span.hasBlocks() ? 2 : 0)
                 + (span.through().pages() > span.after().pages() ? 1 : 0)
                 + (span.hasLines() ? 1 : 0);
+        boolean isMeasured =
+                !knowsItsStore && (hasFoundAShortPart || number % Math.ceilDiv(count, PERIODS_MEASURED) == 0);
+        if (isMeasured
+                && shelf.storedHead(number, period.seal().orElseThrow().digest())
+                        .filter(head -> shelf.hasPartsInFull(head.contents()))
+                        .isEmpty()) {
+            if (!hasFoundAShortPart) {
+                hasFoundAShortPart = true;
+                beginAgain();
+            }
+            return true;
+        }
         return parts.size() < sections
                 && shelf.storedHead(number, period.seal().orElseThrow().digest())
                         .filter(head -> parts.containsAll(head.contents().parts()))
                         .isEmpty();
     }
 
-    /** The newest first, since the ledger keeps its whole copy of them meanwhile. Only the scrub tries those again that are lost. */
+    /** The newest first, since the ledger keeps its whole copy of them meanwhile. Those that are lost are tried again apart. */
     LongStream unsettled() {
         return IntStream.iterate(
                         unsettled.previousSetBit((int) count - 1),
@@ -185,7 +201,16 @@ final class ShelfSurvey {
 
     /** The next one after that, going round, which too many seats doubt. */
     OptionalLong doubtedAfter(long period) {
-        return LongStream.of(doubted.nextSetBit((int) period + 1), doubted.nextSetBit(0))
+        return nextIn(doubted, period);
+    }
+
+    /** Likewise, which it has found lost. */
+    OptionalLong lostAfter(long period) {
+        return nextIn(lost, period);
+    }
+
+    private static OptionalLong nextIn(BitSet periods, long after) {
+        return LongStream.of(periods.nextSetBit((int) after + 1), periods.nextSetBit(0))
                 .filter(number -> number >= 0)
                 .findFirst();
     }
@@ -219,7 +244,9 @@ final class ShelfSurvey {
 
     void holds(long period) {
         lacking.clear((int) period);
-        lost.clear((int) period);
+        if (isLost(period)) {
+            lost.clear(); // Whatever hid this one may have hidden the others.
+        }
         refused.clear((int) period);
     }
 
