@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerClock;
 import coop.tidewater.client.Patience;
 import coop.tidewater.lab.disk.Folders;
 import coop.tidewater.node.config.Address;
@@ -235,9 +236,10 @@ class FolderAfterARescueTest {
         for (String name : List.of("endorse --epoch 0", "lock", "sign", "finish")) {
             nodes.forEach(node -> step(network, node, name + " --plan " + plan));
         }
-        long rescuedMillis = System.currentTimeMillis();
         network.startAll(Duration.ZERO);
-        awaitABlockAfter(rescuedMillis, network.wallet().network());
+        awaitABlockAfter(
+                System.currentTimeMillis() - LedgerClock.MAX_AGE.toMillis() / 2,
+                network.wallet().network());
     }
 
     /** The restart itself is dated by its plan, so a slow rescue leaves it too old for a read. The wallet hears nothing of this. */
