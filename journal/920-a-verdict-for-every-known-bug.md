@@ -5,23 +5,24 @@ The [index](README.md#bugs-of-version-2) has the entries. Those that change a bl
 
 | Verdict | Ids |
 |---|---|
-| Mended | fulldisk-1, storage-1 to 6, order-1, review-1, shards-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2, core2-2, core3-3 and 4, clients2-1 to 10, clients3-1 to 6, operate2-2 and 3, operate3-1, 3 and 4, upgrade-1, model-1, 2 and 5, attack1-1 and 2, attack2-1 to 3, attack3-1 and 2. k-8, 12, 14, 19, 22, 25, 35, 37, 40, 43, 44, 45, 46, 52, 59, 69, 79 |
-| Mended in part | core2-1, core3-1 and 2, operate2-1, operate3-2. k-1, 5, 16, 17, 32, 38, 56, 93, 103, 106 |
+| Mended | fulldisk-1, storage-1 to 7, order-1, review-1, shards-1 and 2, archive-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2 and 3, core2-2, core3-3 and 4, core4-1 to 3, clients2-1 to 10, clients3-1 to 6, clients4-1 to 5, operate2-2 and 3, operate3-1 to 4, operate4-1 to 4, upgrade-1, model-1 to 7, attack1-1 and 2, attack2-1 to 3, attack3-1, attack4-1, attack5-1, 3, 4 and 5. k-4, 7, 8, 12, 14, 15, 19, 22, 25, 27, 28, 35, 37, 40, 43, 44, 45, 46, 50, 52, 54, 59, 69, 71, 79, 96, 101 |
+| Mended as far as is possible, by the argument in its entry | core3-2. k-1, 2, 17, 23, 31, 66, 73 |
+| Mended in part | core2-1, core3-1, operate2-1, operate4-5 (a pause of 10 s stays), storage-8, attack3-2. k-5 (a century in place of ten years), 9, 10, 11, 16, 18, 26, 32, 38, 42, 56, 58, 60, 70, 75, 78, 81, 86, 93, 103, 106 |
 | No bug any more, by reading: an earlier commit has the mend | k-36, 49, 62, 65 |
 | No bug: nothing is paid twice or called paid, and the manual says what is owed | k-6, 21, 33, 34 |
-| No fix found, by the argument in its entry. Nothing was built | promises-1. k-3, 18, 20, 24, 26, 29, 30, 57, 61, 74, 80 |
-| Inherent: a node that keeps diverging must stop, and old keys can always sign | k-67, 77 |
-| Open. Its entry has a cause or a design, but no fix was tried | model-3, 4 and 6, promises-3. k-2, 4, 7, 9, 10, 11, 28, 39, 42, 51, 58, 60, 64, 66, 71, 72, 73, 75, 76, 78, 81, 82, 83, 87, 96, 101 |
+| No fix is possible, by the argument in its entry | k-20, 29, 30, 39, 67, 68, 72, 74, 77 |
+| A fix was built, and is not in the product | promises-1 and k-24 (it doubles the wait), k-3 (it only narrows the gap), k-63 (it failed on real nodes), k-76 (it breaks `up --days-ahead`) |
+| Open. Its entry has a cause or a design, but no fix was tried | attack5-2, and two faults of version 1's spellings of a rent. k-48, 51, 57, 61, 64, 80, 82, 83, 87, 92, 94, 95 |
 | Figures of speed or size, which were not measured again | k-55, 97, 98, 100, 102, 105 |
-| No time: not examined | k-13, 15, 23, 27, 31, 41, 47, 48, 50, 53, 54, 63, 68, 70, 84, 85, 86, 88, 89, 90, 91, 92, 94, 95, 99, 104 |
+| Not reproduced: [six runs](bug-k-71-a-third-could-spend.md) with a whole machine each held the peak. `phones.json` was not run | k-99 |
+| No time: not examined, or only in the simulator | k-13, 41, 47, 53, 84, 85, 88, 89, 90, 91, 104 |
 
-Most that were not examined stand under [Limits](../docs/GUARANTEES.md#limits). Among them are an equal transfer from a second folder (k-23), a mirror's first balance after a rescue (k-27), a filtered feed that omits entries (k-31), `--out` replacing any file but a key (k-15), and the slow return of 99 killed nodes (k-41).
-The browser test of news covers k-36, and `LostSnapshotTest` k-65.
+Most that were not examined stand under [Limits](../docs/GUARANTEES.md#limits). The browser test of news covers k-36, and `LostSnapshotTest` k-65.
 
-**Without an expected failure** are most of the last row, k-10, 39, 42, 71, 72, 82, 83 and 87, and what is left of storage-1 (a ledger's disk that hangs alone), operate3-3 (a key that is made while its node is stopped), attack3-2 (a disk that is cloned after that command), core2-1, core3-1, core3-2, operate3-2, k-38, k-56 and k-106. So k-104, which is that very gap, stays open.
-The failing seeds that were traced have their causes mended, but the 50,000 fresh seeds have not run (k-103).
+The finds attack4 and attack5 came from attacks on fixes, and are told in the entries of those: operate2-1 (4-1), attack3-2 (5-1 and 5-2), k-2 (5-3), k-9 (5-4) and operate4-5 (5-5).
 
-**The model of debts does not agree on 10,000 fresh seeds.** In seed 1003398, "an ended mandate leaves another sum owed". A rent had been cancelled twice in one month under one name, with a full quota. Whether the ledger or the model is wrong was not examined, and other seeds may fail too.
+**Without an expected failure** are most of the last row, k-57, 61, 82, 87 and 94, attack5-2, and what is left of k-10, 11, 18, 38, 56, 70, 92, 93 and 106. So k-104, which is that very gap, stays open.
 
-**Two planted bugs were no longer caught** after the fixes. `unread-part-overwritten` now meets a second guard, so it takes out both. `wishes-out-of-turn` depends on the millisecond at which a wish arrives, and `InsistentLiarTest` passed with it; why was not traced. That test is unchanged, and a new case of `TempoTest` catches the bug.
-A second reader calls the first of those weaker: without its first guard alone, a repair that partly succeeds could overwrite a part, and that test would not notice.
+**Fresh seeds.** Of 1,300 since the fixes began, 9200490 fails: a node's shards come 3 s after the limit, and why was not traced. 110 fresh disasters passed. The 50,000 and the 2,000 have not run (k-103).
+
+**A planted bug,** `wishes-out-of-turn`, depends on the millisecond at which a wish arrives, and `InsistentLiarTest` passed with it after the fixes; why was not traced. That test is unchanged, and a new case of `TempoTest` catches the bug.

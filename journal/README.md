@@ -725,6 +725,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-31](bug-k-31-a-feed-left-entries-out.md) A node could leave entries out of an account's feed in TypeScript
 - [k-32](bug-k-32-forecasts-before-the-move.md) Before the move, a change of keys was forecast to keep the rent that it ended
 - [k-35](bug-k-35-an-audit-failed-a-sound-page.md) An audit could fail a sound page that was being written
+- [k-41](bug-k-41-rounds-with-no-seat-to-spare.md) At 300 real nodes, the p99 was 7.3 s under crashes
 - [k-42](bug-k-42-retries-keep-starved-nodes-down.md) Retries kept starved nodes down long after the load had fallen
 - [k-44 and k-46](bug-k-44-seeds-whose-history-stood-still.md) Seeds in which motions failed, or a node did not keep up
 - [k-44 and k-45](bug-k-45-repairs-that-waited.md) Repairs and editions that waited, and motions that waited for them
@@ -798,6 +799,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rules-9](bug-rules-9-a-frozen-accounts-halt.md) A frozen account's first halt was refused
 - [rules-10](bug-rules-10-a-treasurys-key-named-a-reader.md) A treasury's own key named a reader
 - [Leads from the test of the ledger's rules](bug-rules-leads-closed-accounts.md)
+- [Seed 9200490](bug-seed-9200490-shards-came-too-late.md) A node still lacked shards two minutes after all had healed
 - [shards-1 and history-1](bug-shards-1-a-newcomer-claimed-what-it-never-fetched.md) A newcomer claimed shards that it never fetched
 - [shards-2](bug-shards-2-what-waits-for-the-scrub.md) What waits for the scrub
 - [storage-1](bug-storage-1-a-hung-disk-said-serving.md) A node whose disk hung said that it served
