@@ -662,6 +662,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [attack2-2](bug-attack2-2-a-second-webhook-got-nothing.md) Of two webhooks that differed only in their user, the second got nothing
 - [attack3-1](bug-attack3-1-paused-during-the-vote-on-its-keys.md) A node that was paused during the vote on its new keys stayed out
 - [attack3-2](bug-attack3-2-a-copy-took-the-old-key.md) A copy of a node took the old key, and an honest seat was convicted
+- [attack4-1](bug-attack4-1-retired-numbers-came-back.md) Retired account numbers came back, and halted the network
 - [clients2-1](bug-clients2-1-a-killed-rotation.md) A killed `key rotate` could not be finished
 - [clients2-2](bug-clients2-2-a-feed-skips-after-a-rescue.md) The TypeScript feed skipped entries after a rescue
 - [clients2-3 and k-12](bug-clients2-3-a-refusal-was-taken-for-proof.md) A change of keys lost closed spaces and sealed references

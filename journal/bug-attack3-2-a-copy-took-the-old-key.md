@@ -9,7 +9,7 @@
 **Fix.** There are two defences.
 
 1. The node writes the note itself, once peers have answered its seated keys. It names the key file's inode and time of birth, and the machine's first hardware address (`Whereabouts`). Without a note that fits, it takes no former keys.
-2. A clone may have even that address, and has the new keys as well. So a node whose disk looks current, though a peer holds a newer event of its own, listens for 15 s before it signs. An event of its own that no former self can have made then halts it (`DoubleSignGuard`). That covers any clone, whatever its keys.
+2. A clone may have even that address, and has the new keys as well. So a node whose disk looks current, though a peer holds a newer event of its own, listens for 15 s before it signs. An event of its own that no former self can have made then halts it (`DoubleSignGuard`). We thought that this covered any clone. A tester showed that a copy whose disk is known to be old, such as a backup, neither listens nor halts (attack5-2, open).
 
 **That note never went stale,** as a tester of the fix found by reading. A machine whose seat had since moved to a spare still took the old key. A node on retired keys now gives them up, and deletes the note, at the first event of theirs beyond its `*.signed` (`FormerKeyWatch`, `RecoveryTest.aNodeGivesUpOldKeysThatHaveMovedOn`).
 
