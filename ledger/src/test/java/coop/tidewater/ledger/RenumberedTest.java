@@ -8,6 +8,7 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,6 +40,14 @@ class RenumberedTest {
 
         assertThat(town.perform(rescued(), 1, new Operation.Transfer(hers, 20)).verdict())
                 .isEqualTo(Verdict.ACCOUNT_CLOSED);
+    }
+
+    @Test
+    void noStewardInvitesAnybodyIntoARetiredNumber() {
+        long hers = enrol("dana", town.open());
+        var offer = new Operation.OfferAccount(NewKey.forEnrolment(Town.key("ticket")), 600, OptionalLong.of(hers));
+
+        assertThat(town.perform(rescued(), Town.STEWARD, offer).verdict()).isEqualTo(Verdict.ACCOUNT_CLOSED);
     }
 
     private long hisBalanceAfterLosing(int enrolments) {
