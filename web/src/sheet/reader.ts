@@ -9,6 +9,7 @@ const NOTHING = /^([\p{Sc}\p{Zs}]{0,9}\p{Pd}[\p{Sc}\p{Zs}]{0,9})?$/u;
 const LONG_TOTAL = /^(grand |sub-?)?totals?:? (\(|\d|\p{Sc}|of |for |members|balance)/iu;
 const CURRENCY_AT_THE_END = / [A-Z]{3}$/;
 const TOTAL = /^((grand |sub-?)?totals?|sum|summe|gesamt):?$/i;
+const WORD_TOTAL = /\b(sub)?totals?\b/i;
 const LIKE_A_TOTAL = /\b((sub)?tota(a?l|ux)|gesamt|(sum|summ[ae]|suma|somm[ae])\b)/i;
 /** With fewer rows above it, a balance is too often their sum by chance. */
 const ROWS_OF_A_TELLING_SUM = 3;
@@ -321,7 +322,9 @@ class Body<Name extends string> {
         this.#doubt = `line ${line.number}: ${COULD_BE_A_TOTAL}`;
         this.#endOfFooter = this.#rowsWithAmounts + FIGURES_BELOW_A_SUM;
       } else if (this.#rowsWithAmounts > this.#endOfFooter) {
-        this.#doubt = isLikeATotal(line) ? `line ${line.number}: ${MAY_BE_A_WRONG_TOTAL}` : "";
+        this.#doubt = line.cells.some((cell) => WORD_TOTAL.test(cell))
+          ? `line ${line.number}: ${MAY_BE_A_WRONG_TOTAL}`
+          : "";
       }
       this.#first ??= { line, amount };
     }

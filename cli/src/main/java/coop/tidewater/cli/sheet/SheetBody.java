@@ -21,6 +21,7 @@ final class SheetBody {
     private static final Pattern LONG_TOTAL =
             Pattern.compile("(?i)(grand |sub-?)?totals?:? (\\(|\\d|\\p{Sc}|of |for |members|balance).*");
     private static final Pattern CURRENCY_AT_THE_END = Pattern.compile(" [A-Z]{3}$");
+    private static final Pattern WORD_TOTAL = Pattern.compile("(?i)\\b(sub)?totals?\\b");
     private static final Pattern LIKE_A_TOTAL =
             Pattern.compile("(?i)\\b((sub)?tota(a?l|ux)|gesamt|(sum|summ[ae]|suma|somm[ae])\\b)");
 
@@ -181,7 +182,7 @@ final class SheetBody {
                 endOfFooter = rowsWithAmounts + FIGURES_BELOW_A_SUM;
             } else if (rowsWithAmounts > endOfFooter) {
                 doubt = Optional.of("line " + line.number() + ": " + MAY_BE_A_WRONG_TOTAL)
-                        .filter(_ -> isLikeATotal(line));
+                        .filter(_ -> line.cells().stream().anyMatch(WORD_TOTAL.asPredicate()));
             }
             if (firstWithAmount.isEmpty()) {
                 firstWithAmount = Optional.of(line);
