@@ -5,9 +5,9 @@ The [index](README.md#bugs-of-version-2) has the entries. Those that change a bl
 
 | Verdict | Ids |
 |---|---|
-| Mended | fulldisk-1, storage-1 to 7, order-1, review-1, shards-1 and 2, archive-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2 and 3, core2-2, core3-3 and 4, core4-1 to 3, clients2-1 to 10, clients3-1 to 6, clients4-1 to 5, operate2-2 and 3, operate3-1 to 4, operate4-1 to 4, upgrade-1, model-1 to 7, attack1-1 and 2, attack2-1 to 3, attack3-1, attack4-1, attack5-1, 3, 4 and 5. k-4, 7, 8, 12, 14, 15, 19, 22, 25, 27, 28, 35, 37, 40, 43, 44, 45, 46, 50, 52, 54, 59, 69, 71, 79, 96, 101 |
+| Mended | fulldisk-1, storage-1 to 7, order-1, review-1, shards-1 and 2, archive-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2 and 3, core2-2, core3-3 and 4, core4-1 to 3, clients2-1 to 10, clients3-1 to 6, clients4-1 to 5, operate2-2 and 3, operate3-1 to 4, operate4-1 to 4, upgrade-1, model-1 to 7, attack1-1 and 2, attack2-1 to 3, attack3-1, attack4-1, attack5-3 to 5. k-4, 7, 8, 12, 14, 15, 19, 22, 25, 27, 28, 35, 37, 40, 43, 44, 45, 46, 50, 52, 54, 59, 69, 71, 79, 96, 101 |
 | Mended as far as is possible, by the argument in its entry | core3-2. k-1, 2, 23, 31, 66, 73 |
-| Mended in part | core2-1, core3-1, operate2-1, operate4-5 (a pause of 10 s stays), storage-8, attack3-2. k-5 (a century in place of ten years), 9, 10, 11, 16, 17, 18, 26, 32, 38, 42, 56, 58, 60, 70, 75, 78, 81, 86, 93, 103, 106 |
+| Mended in part | core2-1, core3-1, operate2-1, operate4-5 (a pause of 10 s stays), storage-8, attack3-2, attack5-1. k-5 (a century in place of ten years), 9, 10, 11, 16, 17, 18, 26, 32, 38, 42, 56, 58, 60, 70, 75, 78, 81, 86, 93, 103, 106 |
 | No bug any more, by reading: an earlier commit has the mend | k-36, 49, 62, 65 |
 | No bug: nothing is paid twice or called paid, and the manual says what is owed | k-6, 21, 33, 34 |
 | No fix is possible, by the argument in its entry | k-20, 29, 30, 39, 67, 68, 72, 74, 77 |

@@ -64,6 +64,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real nodes, which take a snapshot every few blocks, lose their disks, their minds or their room. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -611,6 +612,17 @@ class RecoveryTest {
     @Test
     @Tag("long")
     void aNodeGivesUpOldKeysThatHaveMovedOn() throws Exception {
+        givesUpTheKeysOfASpareThatIsSilentFor(0);
+    }
+
+    @Test
+    @Tag("long")
+    @ExpectedToFail(value = "bug-attack3-2: peers hold only recent events", withExceptions = AssertionError.class)
+    void alsoIfTheSpareHasLongBeenSilent() throws Exception {
+        givesUpTheKeysOfASpareThatIsSilentFor(120);
+    }
+
+    private void givesUpTheKeysOfASpareThatIsSilentFor(int blocks) throws Exception {
         Path signed = network.node(1).lastSigned().file();
         byte[] beforeTheSpare = Files.readAllBytes(signed);
         network.start(0, 1, 2);
@@ -618,12 +630,18 @@ class RecoveryTest {
         network.start(3);
         awaitReady(3);
         network.kill(1);
+        payFor(blocks);
+        network.kill(3); // No more rounds pass, however long node 1 takes to start.
         network.wipe(1);
         Files.write(signed, beforeTheSpare);
         new RetiredKeys(network.node(1).keyFile()).retire();
         NodeKeys.generate().write(network.node(1).keyFile());
 
         network.start(1);
+        while (!network.outputOf(1).matches("(?s).*with the keys in.*linked to node.*")) {
+            Thread.sleep(100);
+        }
+        network.start(3);
         while (Arrays.equals(Files.readAllBytes(signed), beforeTheSpare)
                 && !network.outputOf(1).contains("on another machine")) {
             Thread.sleep(100);
