@@ -16,11 +16,17 @@
 | Refuse a request that has no room | A steward could then stop every member's requests |
 | Never forget | The state would outgrow its quotas |
 
-**Cost.** Such an account holds up to 4 KiB that no quota counts. The filter is emptied 400 days after its last mark, as an invoice is forgotten. A row or a newly dated request can then pay those terms again. By calculation it refuses one unpaid request or row in 200,000 after 1,000 dropped marks, one in 200 after 3,000, and half after 10,000. With room, an account keeps at least 87,000 marks before it drops one.
+**Third fix.** The second emptied the filter after 400 days, so that no payroll was stopped for good. That paid the same terms again, and the model of debts excused it. A row's mark still went without a trace, which the model found at seed 3003712: a request that had been *already paid* was paid once that mark was gone.
 
-Version 2 kept no filter. If it dropped any of a payer's marks, all of that payer's rows with a reference are refused for 400 days from the newest one's date, unless they go to a claim (`norByARowIfVersion2HasDroppedIt`). So undated requests that version 2 dropped are not covered. At first neither doubt ever ended, which would have broken a working payroll for good. Transfers and rows without a reference always pay.
+Now nothing lapses, and rows' marks have a filter of their own. Only requests ask that one, so no payroll can stop itself. No state of a fixed size can tell every paid request from every new one, so the payer has the last word: a run whose name ends in `(checked)` pays what is in doubt, and so does a treasury's payment whose reference does. A member pays by a transfer. The word is in the name because officers approve that, and every client can already send it. A flag would have changed a run's encoding.
 
-**Still open.** A row's mark goes without a trace, so an equal request that is made after that row is paid. Rows in the filter would fill it with one payroll, and stop that payer's requests. No state of a fixed size can do both: once there are more sets of paid rows than states, two sets share a state, and a request that is in only one is either paid twice or refused though new. `aRowWhoseMarkHadNoRoomStopsARequestThatIsMadeLater` is expected to fail.
+The model has lost both excuses. `theDoubtNeverEndsAndStopsNoOtherRow` replaces a test that asserted the second payment. It, the two tests after it, and the two of a row's mark were seen to fail.
+
+**Cost.** Such an account holds up to 8 KiB that no quota counts. By calculation a filter refuses one unpaid request in 200,000 after 1,000 dropped marks, one in 200 after 3,000, and half after 10,000, for good. With room, an account keeps at least 87,000 marks before it drops one.
+
+Version 2 kept no filter. If it dropped any of a payer's marks, each of that payer's runs with references needs the word, and so does each payment by its officers.
+
+**No rule can stop a new link for terms that version 2 dropped.** One member paid "No. 0" and another "No. 40", on the same day, and version 2 dropped both marks. Each now gets a new link for "No. 0". Their records differ only in a hash of the statement, and nodes do not keep old blocks. So both get the same verdict. A refusal would end that member's links for good, and leave her with transfers, which nothing stops from repeating. The old link itself is *too old*. `aRequestThatVersion2HasDroppedIsNotPaidFromANewLink` is expected to fail.
 
 ## k-18: paid under version 1
 
@@ -30,6 +36,6 @@ Version 2 kept no filter. If it dropped any of a payer's marks, all of that paye
 
 **Cost.** A program that searches and signs for itself must now set that bit, on a network that began in version 1.
 
-**Still open.** A run's row can pay a request of version 1. The state is the same whatever reference that transfer had, but for the hash of its statement. So the only rule would refuse every row with a reference, for everybody and for good.
+**No fix is possible for a row.** Under version 1, one payer pays a link for 25 with the reference "Dues". Another sends 25 for "Dues" by hand, as she does each month. They sign the same bytes, so state, blocks and statements are equal. Each then puts those terms into a run. The first row is a repeat, and the second is due, but neither a node nor a client that reads all history can tell which it has. As after any transfer, the row is paid. `aRowDoesNotRepeatWhatVersion1SignedForARequest` is expected to fail.
 
 **k-33 is no bug.** *Request too old* says that the ledger cannot tell, and calls nothing paid.

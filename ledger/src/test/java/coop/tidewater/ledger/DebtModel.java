@@ -47,8 +47,6 @@ final class DebtModel {
     /** With the time at which each was made. */
     private final Map<Request, Long> paidRequests = new HashMap<>();
 
-    private final Map<Request, Long> paidMillis = new HashMap<>();
-
     /** With the times at which they were paid. */
     private final Map<Request, Set<Long>> paidRows = new HashMap<>();
 
@@ -132,17 +130,9 @@ final class DebtModel {
         if (!signed.isSearched() && request.madeSecond() <= lastSecondOfVersion1) {
             first = paidInVersion1.contains(terms) ? REFUSED : first.or(Verdict.CANNOT_TELL, true);
         }
-        ModelAnswer answer = first.then(() -> {
-            paidRequests.put(terms, request.madeSecond());
-            paidMillis.put(terms, nowMillis);
-        });
+        ModelAnswer answer = first.then(() -> paidRequests.put(terms, request.madeSecond()));
         if (timesOf(terms).findAny().isPresent()) {
-            // A row's mark may go without a trace, and a request that is made afterwards is then a new one.
-            boolean mayPassForNew = mayHaveForgotten(payer)
-                    && (!paidRequests.containsKey(terms) || mayHaveLapsed(terms))
-                    && timesOf(terms).allMatch(time -> time < request.madeSecond());
-            ModelAnswer repeat = repeat(terms, request.madeSecond());
-            answer = mayPassForNew ? answer.or(repeat) : repeat;
+            answer = repeat(terms, request.madeSecond());
         }
         return answer.or(
                 Verdict.REQUEST_TOO_OLD, mayHaveForgotten(payer) || runs.containsKey(new Run(payer, tab.name)));
@@ -188,18 +178,12 @@ final class DebtModel {
         var terms = new Request(tab, row.amount());
         ModelAnswer answer = payByName(tab, row.amount(), isBare);
         if (!isBare && isOrdinary(tab) && paidRequests.containsKey(terms)) {
-            ModelAnswer refusal = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer));
-            answer = mayHaveLapsed(terms) ? answer.or(refusal) : refusal;
+            answer = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer));
         }
         return isBare
                 ? answer
                 : answer.then(() ->
                         paidRows.computeIfAbsent(terms, _ -> new HashSet<>()).add(nowMillis / 1000));
-    }
-
-    private boolean mayHaveLapsed(Request paid) {
-        return mayHaveForgotten(paid.tab.debtor)
-                && Duration.ofMillis(nowMillis - paidMillis.get(paid)).toDays() >= 400;
     }
 
     private boolean mayHaveForgotten(long payer) {

@@ -350,9 +350,7 @@ class OwedOrPaidTest {
 
     @Test
     void norByARowIfVersion2HasDroppedIt() {
-        foundInVersion2();
-        payRequestsWithoutRoom(40);
-        upgrade();
+        dropSomeInVersion2();
         assertThat(byRow("Bills", 1, "No. 0")).isEqualTo(CANNOT_TELL);
 
         assertThat(List.of(byNewRequest("No. 40"), byRow("Wages", 1, ""), byRow("More bills", 1, "No. 0")))
@@ -360,13 +358,39 @@ class OwedOrPaidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-17: a row's mark goes without a trace", withExceptions = AssertionError.class)
     void aRowWhoseMarkHadNoRoomStopsARequestThatIsMadeLater() {
         payRequestsWithoutRoom(32);
         byRow("Bills", 1, "No. 40");
         passDays(1);
 
-        assertThat(byNewRequest("No. 40")).isNotEqualTo(DONE);
+        assertThat(List.of(byNewRequest("No. 40"), byNewRequest("No. 41"), byRow("More bills", 1, "No. 40")))
+                .containsExactly(CANNOT_TELL, DONE, DONE);
+    }
+
+    @Test
+    void aRequestThatARowsMarkHasStoppedStaysStoppedOnceThatIsDropped() {
+        byRow("May", 1, "Dues");
+        passDays(1);
+        var request = new Operation.PayRequest(LANDLORD, 1, "Dues", town.nowMillis() / 1000);
+        byRow("June", 1, "Dues");
+        assertThat(perform(TENANT, request)).isEqualTo(ALREADY_PAID);
+
+        payRequestsWithoutRoom(32);
+        assertThat(perform(TENANT, request)).isEqualTo(CANNOT_TELL);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-17: version 2 kept only the dates", withExceptions = AssertionError.class)
+    void aRequestThatVersion2HasDroppedIsNotPaidFromANewLink() {
+        dropSomeInVersion2();
+
+        assertThat(byNewRequest("No. 0")).isNotEqualTo(DONE);
+    }
+
+    private void dropSomeInVersion2() {
+        foundInVersion2();
+        payRequestsWithoutRoom(40);
+        upgrade();
     }
 
     @Test
@@ -390,21 +414,31 @@ class OwedOrPaidTest {
     }
 
     @Test
-    void eitherDoubtEndsAfter400DaysHoweverManyRowsArePaidMeanwhile() {
-        foundInVersion2();
+    void theDoubtNeverEndsAndStopsNoOtherRow() {
         payRequestsWithoutRoom(40);
-        upgrade();
-        byNewRequest("No. 40");
-        passDays(367);
-        assertThat(byRow("May", 1, "Wage")).as("400 days after No. 7 was made").isEqualTo(CANNOT_TELL);
-        passDays(1);
-        assertThat(byRow("June", 1, "Wage")).isEqualTo(DONE);
+        passDays(4_000);
 
-        passDays(32);
-        assertThat(List.of(byRow("July", 1, "Wage"), byRow("Bills", 1, "No. 8")))
-                .containsExactly(DONE, CANNOT_TELL);
-        passDays(1);
-        assertThat(byRow("More bills", 1, "No. 8")).isEqualTo(DONE);
+        assertThat(List.of(byRow("Bills", 1, "No. 0"), byNewRequest("No. 0"), byRow("May", 1, "Wage")))
+                .containsExactly(CANNOT_TELL, CANNOT_TELL, DONE);
+    }
+
+    @Test
+    void aRunThatIsCalledCheckedPaysWhatIsInDoubtButNothingThatIsKnownAsPaid() {
+        dropSomeInVersion2();
+        passDays(4_000);
+
+        assertThat(List.of(byRow("May", 1, "Wage"), byRow("May (Checked)", 1, "Wage"), byRow("Bills (checked)", 1, "No. 39")))
+                .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
+    }
+
+    @Test
+    void aTreasurysPaymentThatIsCalledSoIsMadeOnce() {
+        dropSomeInVersion2();
+        becomeTreasury();
+
+        assertThat(Stream.of("No. 0", "No. 50 (checked)", "No. 50 (checked)")
+                .map(name -> byOfficers(new Operation.PayRequest(LANDLORD, 1, name, town.nowMillis() / 1000), 0)))
+                .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
     }
 
     private Verdict byNewRequest(String reference) {
@@ -436,6 +470,14 @@ class OwedOrPaidTest {
                     .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID, ALREADY_PAID);
         }
         assertThat(byNewRequest("No. 1")).isEqualTo(DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-17: version 1 paid a request by a plain transfer", withExceptions = AssertionError.class)
+    void aRowDoesNotRepeatWhatVersion1SignedForARequest() {
+        perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. 0", 0).transfer());
+
+        assertThat(byRow("Bills", 1, "No. 0")).isNotEqualTo(DONE);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -84,12 +85,10 @@ final class PaymentRules {
     Verdict payRequest(ActingAccount payer, Operation.PayRequest request) {
         ClaimCode code = ClaimCode.in(request.madeSecond()).orElse(null);
         if (code == null) {
-            // Version 1 paid requests by transfers, which left no marks.
-            boolean isInDoubt = !isVersion2 && request.madeSecond() <= lastSecondOfVersion1;
             return once(
                     payer.number(),
                     isVersion2 ? request : request.asAsked(),
-                    () -> isInDoubt ? Verdict.CANNOT_TELL : transfer(payer, request.transfer()));
+                    () -> isInDoubt(payer.number(), request) ? Verdict.CANNOT_TELL : transfer(payer, request.transfer()));
         }
         if (accessOf(payer.number()).board().areOfficers()) {
             return Verdict.NO_MANDATE;
@@ -97,6 +96,20 @@ final class PaymentRules {
         return code.equals(new ClaimCode(payer.number(), 0))
                 ? pay(payer.number(), debts.of(payer.number()), request.transfer(), true)
                 : payByLink(payer.number(), request, code);
+    }
+
+    /** Version 1 paid requests by transfers, which left no marks. */
+    private boolean isInDoubt(long payer, Operation.PayRequest request) {
+        return (!isVersion2 && request.madeSecond() <= lastSecondOfVersion1)
+                || (hasName(request) && requests.mayHaveDropped(payer, request));
+    }
+
+    /** It is dated anew each time, so it may be any whose mark version 2 dropped. */
+    private boolean isInDoubt(Operation.PayFrom asked) {
+        return hasName(asked.invoice())
+                && !DroppedRequests.isChecked(asked.invoice().reference())
+                && (!requests.droppedBy(asked.treasury(), false).isComplete()
+                        || requests.mayHaveDropped(asked.treasury(), asked.invoice()));
     }
 
     /** Without its secret, nobody learns whether there is such an invoice. */
@@ -116,6 +129,11 @@ final class PaymentRules {
         return verdict;
     }
 
+    /** One without is known by its date, which says exactly whether its mark can be gone. */
+    private static boolean hasName(Operation.PayRequest request) {
+        return !PaymentName.fold(request.reference()).isEmpty();
+    }
+
     private Verdict once(long payer, Operation.PayRequest request, Supplier<Verdict> pay) {
         Optional<PaidRequests.Entry> mark = requests.find(payer, request);
         if (mark.isPresent()) {
@@ -129,9 +147,6 @@ final class PaymentRules {
         // The rows without a reference bear their run's name, and the ledger does not keep them.
         if (requests.summaryOf(payer).mayHaveForgotten(request) || runs.exists(payer, request.reference())) {
             return Verdict.REQUEST_TOO_OLD;
-        }
-        if (requests.droppedBy(payer).mayHave(request)) {
-            return Verdict.CANNOT_TELL;
         }
         if (request.madeSecond() > timeMillis / 1000 + MAX_POSTDATING_SECONDS) {
             return Verdict.NOT_DUE;
@@ -164,7 +179,7 @@ final class PaymentRules {
         Operation.PayRequest dated =
                 code.isPresent() ? asRequest(asked.invoice().transfer()) : asked.invoice();
         if (asked.left() == 0) {
-            return once(asked.treasury(), dated, () -> payIfCarried(asked, consent.access(), code.isPresent()));
+            return once(asked.treasury(), dated, () -> isInDoubt(asked) ? Verdict.CANNOT_TELL : payIfCarried(asked, consent.access(), code.isPresent()));
         }
         // Paying changes what is left, and that stops a repeat.
         if (!debts.of(asked.treasury()).hasLeft(dated.recipient(), dated.reference(), asked.left())) {
@@ -220,7 +235,7 @@ final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
-        DroppedRequests dropped = requests.droppedBy(payer.number());
+        DroppedRequests dropped = DroppedRequests.isChecked(batch.run().name()) ? DroppedRequests.NONE : requests.droppedBy(payer.number(), false);
         var skipped = new HashMap<Integer, Verdict>();
         var payable = new ArrayList<Operation.Transfer>(batch.payments());
         for (int place = 0; place < batch.payments(); place++) {

@@ -22,7 +22,7 @@ final class RequestBook {
     private final long day;
     private final boolean keepsRequests;
 
-    /** A row's mark goes first. Forgetting it only refuses old requests, while each forgotten request puts others in doubt. */
+    /** A row's mark goes first, since forgetting it puts no other row in doubt. */
     private final Comparator<PaidRequests.Entry> forgetting;
 
     RequestBook(Records records, Trees trees, Meter meter, long timeMillis) {
@@ -44,14 +44,15 @@ final class RequestBook {
     }
 
     /** Version 2's rules know of none. */
-    DroppedRequests droppedBy(long payer) {
-        PaidRequests summary = keepsRequests ? summaryOf(payer) : PaidRequests.NONE;
-        return summary.completeFromSecond() == 0
+    DroppedRequests droppedBy(long payer, boolean byRow) {
+        return !keepsRequests || summaryOf(payer).completeFromSecond() == 0
                 ? DroppedRequests.NONE
-                : trees.of(Sorts.DROPPED_REQUESTS, payer)
-                        .get(true)
-                        .orElseGet(() -> DroppedRequests.before(summary))
-                        .on(day);
+                : trees.of(Sorts.DROPPED_REQUESTS, payer).get(byRow).orElse(DroppedRequests.OF_VERSION_2);
+    }
+
+    /** Whether those terms may have been paid, by a request or a row, though they have no mark. */
+    boolean mayHaveDropped(long payer, Operation.PayRequest request) {
+        return droppedBy(payer, false).mayHave(request) || droppedBy(payer, true).mayHave(request);
     }
 
     /** It never fails for room. The co-op alone answers for these entries, so that they cost no member a rent. */
@@ -80,11 +81,11 @@ final class RequestBook {
     /** Before the summary changes, which until then says what version 2 dropped. */
     private void noteDropped(long payer, Map.Entry<Long, PaidRequests.Entry> mark) {
         Entries<Boolean, DroppedRequests> dropped = trees.of(Sorts.DROPPED_REQUESTS, payer);
-        if (!mark.getValue().byRow()) {
-            dropped.put(true, droppedBy(payer).with(mark.getKey(), day));
-        } else if (dropped.get(true).isEmpty()) {
-            dropped.put(true, droppedBy(payer));
+        boolean byRow = mark.getValue().byRow();
+        if (summaryOf(payer).completeFromSecond() == 0) {
+            dropped.put(!byRow, DroppedRequests.NONE);
         }
+        dropped.put(byRow, droppedBy(payer, byRow).with(mark.getKey()));
     }
 
     /** Marks are hashes, so those that follow one are a fair sample, on pages that are at hand. */

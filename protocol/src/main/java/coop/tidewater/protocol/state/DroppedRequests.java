@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.state;
 
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.wire.Decoder;
@@ -9,48 +10,33 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
- * A Bloom filter of the paid requests whose {@linkplain PaidRequests#markOf marks} had no room. It may hold one that was never paid, but
- * misses none. By calculation it holds one other in 200,000 after 1,000 marks, one in 200 after 3,000, and half after 10,000.
+ * A Bloom filter of the paid requests, or else rows, whose {@linkplain PaidRequests#markOf marks} had no room. It may hold one that was never
+ * paid, but misses none. By calculation it holds one other in 200,000 after 1,000 marks, one in 200 after 3,000, and half after 10,000.
  *
- * @param untracedUntilDay before it, the filter lacks marks that version 2 dropped; or 0
- * @param lapseDay on which the filter is empty again, unless a mark is added
+ * @param isComplete otherwise it lacks marks that version 2 dropped
  */
-public record DroppedRequests(long untracedUntilDay, long lapseDay, BitSet bits) {
-    public static final DroppedRequests NONE = new DroppedRequests(0, 0, new BitSet());
+public record DroppedRequests(boolean isComplete, BitSet bits) {
+    public static final DroppedRequests NONE = new DroppedRequests(true, new BitSet());
+    public static final DroppedRequests OF_VERSION_2 = new DroppedRequests(false, new BitSet());
+
+    /** At the end of a run's name or of a treasury's reference, it is the payer's word that the statement shows no such payment. */
+    public static final String CHECKED = "(checked)";
 
     private static final int BYTES = 4 << 10;
     private static final int BITS_OF_MARK = 8;
+
+    public static boolean isChecked(String name) {
+        return PaymentName.fold(name).endsWith(CHECKED);
+    }
 
     public boolean mayHave(Operation.PayRequest request) {
         return !bits.isEmpty() && bitsOf(PaidRequests.markOf(request)).allMatch(bits::get);
     }
 
-    /** Of an account that has no filter yet. */
-    public static DroppedRequests before(PaidRequests summary) {
-        long second = summary.completeFromSecond();
-        return second == 0
-                ? NONE
-                : new DroppedRequests(lapseAfter(Duration.ofSeconds(second).toDays()), 0, NONE.bits);
-    }
-
-    public boolean isComplete() {
-        return untracedUntilDay == 0;
-    }
-
-    /** Without what has lapsed by then. */
-    public DroppedRequests on(long day) {
-        return new DroppedRequests(
-                day < untracedUntilDay ? untracedUntilDay : 0, lapseDay, day < lapseDay ? bits : NONE.bits);
-    }
-
-    public DroppedRequests with(long mark, long day) {
+    public DroppedRequests with(long mark) {
         var more = (BitSet) bits.clone();
         bitsOf(mark).forEach(more::set);
-        return new DroppedRequests(untracedUntilDay, lapseAfter(day), more);
-    }
-
-    private static long lapseAfter(long day) {
-        return day + Claim.KEPT_DAYS + 1;
+        return new DroppedRequests(isComplete, more);
     }
 
     /** A mark is a hash already. Its quarters are the coefficients of a polynomial. */
@@ -61,10 +47,10 @@ public record DroppedRequests(long untracedUntilDay, long lapseDay, BitSet bits)
     }
 
     public static DroppedRequests decode(Decoder in) {
-        return new DroppedRequests(in.varint(), in.varint(), BitSet.valueOf(in.bytes(BYTES)));
+        return new DroppedRequests(in.flag(), BitSet.valueOf(in.bytes(BYTES)));
     }
 
     public void encode(Encoder out) {
-        out.varint(untracedUntilDay).varint(lapseDay).bytes(bits.toByteArray());
+        out.flag(isComplete).bytes(bits.toByteArray());
     }
 }
