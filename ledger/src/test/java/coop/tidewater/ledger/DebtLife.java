@@ -92,6 +92,7 @@ final class DebtLife {
             town.pass(Duration.ofDays(32).toMillis());
             model.passTo(town.nowMillis());
         }
+        model.endVersion2();
         judge.lastMonthOfVersion2 = ModelTab.lastOpenMonth(town.nowMillis());
         enact(new Change.Upgrade(Version.THIRD, 0));
     }

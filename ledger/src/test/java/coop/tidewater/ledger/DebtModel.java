@@ -86,6 +86,10 @@ final class DebtModel {
         tabs().toList().forEach(tab -> tab.passTo(millis, reverseOf(tab)));
     }
 
+    void endVersion2() {
+        tabs().toList().forEach(tab -> tab.endVersion2(nowMillis, reverseOf(tab)));
+    }
+
     ModelAnswer transfer(long payer, Operation.Transfer transfer) {
         return payByName(tab(payer, transfer.recipient(), transfer.reference()), transfer.amount(), false);
     }
@@ -101,7 +105,7 @@ final class DebtModel {
                         .allMatch(
                                 tab -> isOrdinary(tab) || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
                 ? pay(payer, transfer.recipient(), transfer.amount(), List.of())
-                        .or(Verdict.UNSEEN_NAME, claims > SealedTransfer.MAX_NAMES)
+                        .or(Verdict.UNSEEN_NAME, claims > SealedTransfer.MAX_NAMES || between.stream().anyMatch(tab -> hasRefundInDoubt(tab) && !transfer.otherNames().contains(ClaimKey.markOf(tab.name))))
                 : REFUSED;
     }
 
@@ -208,6 +212,7 @@ final class DebtModel {
                                 amount > owed.stream().mapToLong(Debt::left).sum());
         return refusal.map(ModelAnswer::only)
                 .orElseGet(() -> pay(tab.debtor, tab.creditor, amount, owed))
+                .or(Verdict.CANNOT_TELL, owed.isEmpty() && !rentOnly && hasRefundInDoubt(tab))
                 .or(Verdict.INSUFFICIENT_FUNDS, amount > balance(tab.debtor))
                 .or(Verdict.OVER_BUDGET, hasTooManyRents(tab));
     }
@@ -315,7 +320,7 @@ final class DebtModel {
             case ACCEPT -> consent(asDebtor.invoice, change.amount(), Consent.ACCEPTED);
             case DECLINE -> consent(asDebtor.invoice, change.amount(), Consent.DECLINED);
             case FORGIVE -> forgive(asCreditor, change.key(), change.amount());
-            case REFUND -> refund(asDebtor, asCreditor.invoice, change.amount());
+            case REFUND -> refund(asDebtor, asCreditor.invoice, change.amount()).or(Verdict.CANNOT_TELL, hasRefundInDoubt(asDebtor));
         };
     }
 
@@ -377,9 +382,14 @@ final class DebtModel {
         return done(() -> {
             if (tab.refund == null) {
                 tab.refund = new Debt(inAll);
+                tab.lastRefund = tab.refund;
             }
             tab.refund.amount = inAll;
         });
+    }
+
+    private boolean hasRefundInDoubt(ModelTab tab) {
+        return tab.hasRefundInDoubt(reverseOf(tab));
     }
 
     private ModelTab reverseOf(ModelTab tab) {

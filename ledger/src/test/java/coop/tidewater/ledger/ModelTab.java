@@ -91,6 +91,10 @@ final class ModelTab {
     Rent rent;
     Debt invoice;
     Debt refund;
+    /** Even if it is forgotten. */
+    Debt lastRefund;
+
+    private Debt invoiceInDoubt;
 
     ModelTab(long debtor, long creditor, String name) {
         this.debtor = debtor;
@@ -128,6 +132,15 @@ final class ModelTab {
                 && (reverse.invoice == null || reverse.invoice.isForgottenAt(nowMillis))) {
             refund = null;
         }
+    }
+
+    void endVersion2(long nowMillis, ModelTab reverse) {
+        invoiceInDoubt = lastRefund != null && lastRefund.isForgottenAt(nowMillis) ? reverse.invoice : null;
+    }
+
+    /** Whether version 2 left a lapsed refund that may or may not be of that tab's invoice. */
+    boolean hasRefundInDoubt(ModelTab reverse) {
+        return invoiceInDoubt != null && invoiceInDoubt.equals(reverse.invoice);
     }
 
     /** What a payment under this name goes to, in order. */

@@ -274,7 +274,7 @@ class OwedOrPaidTest {
     void aRefundIsNotOwedAgainOnceItsInvoiceIsForgotten() {
         payAndRefund(20, 20);
         passDays(401);
-        sweepTheTenantsSettledClaims();
+        sweepSettledClaimsOf(TENANT);
 
         assertThat(refund(20)).isEqualTo(NO_SUCH_CLAIM);
     }
@@ -283,7 +283,7 @@ class OwedOrPaidTest {
     void norWhileItsInvoiceIsStillOpen() {
         payAndRefund(50, 20);
         passDays(401);
-        sweepTheTenantsSettledClaims();
+        sweepSettledClaimsOf(TENANT);
 
         assertThat(refund(20)).isEqualTo(CLAIM_EXISTS);
     }
@@ -303,6 +303,31 @@ class OwedOrPaidTest {
         assertThat(List.of(bill(LANDLORD, TENANT, "No. 7", 20), byHand(20, "No. 7"), refund(5)))
                 .containsOnly(DONE);
         assertThat(claimsOf(TENANT).values()).map(Claim::left).containsExactly(5L);
+    }
+
+    @Test
+    void norDoesOneThatVersion2Billed() {
+        billAgainInVersion2(20);
+
+        assertThat(refund(20)).isEqualTo(DONE);
+        assertThat(claimsOf(TENANT).values()).map(Claim::left).containsExactly(20L);
+    }
+
+    @Test
+    void whereTheOldRefundCouldBeItsOwnTheLedgerSaysThatItCannotTell() {
+        billAgainInVersion2(30);
+
+        assertThat(List.of(refund(20), refund(30), perform(LANDLORD, new Operation.Transfer(TENANT, 30, "No. 7"))))
+                .containsOnly(CANNOT_TELL);
+    }
+
+    private void billAgainInVersion2(long amount) {
+        foundInVersion2();
+        payAndRefund(20, 20);
+        passDays(401);
+        sweepSettledClaimsOf(LANDLORD);
+        assertThat(List.of(bill(LANDLORD, TENANT, "No. 7", amount), byHand(amount, "No. 7"))).containsOnly(DONE);
+        upgrade();
     }
 
     @Test
@@ -600,10 +625,10 @@ class OwedOrPaidTest {
     }
 
     /** An invoice to anybody has the lowest key. */
-    private void sweepTheTenantsSettledClaims() {
-        bill(TENANT, ClaimKey.ANYBODY, "Eggs", 3);
+    private void sweepSettledClaimsOf(long creditor) {
+        bill(creditor, ClaimKey.ANYBODY, "Eggs", 3);
         var withdrawal = ClaimChange.forgive(ClaimKey.ANYBODY, "Eggs", ClaimKey.INVOICE, 3);
-        assertThat(perform(TENANT, new Operation.ChangeClaim(TENANT, withdrawal)))
+        assertThat(perform(creditor, new Operation.ChangeClaim(creditor, withdrawal)))
                 .isEqualTo(DONE);
     }
 

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.rules.VersionEnds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
@@ -133,7 +134,7 @@ class TouchRationTest {
         var state = new NaiveState(ledger);
         state.treePages.clear();
         var rules =
-                new LedgerRules(state, town.genesis.discipline(), Committee.of(town.genesis), 9, town.nowMillis(), -1);
+                new LedgerRules(state, town.genesis.discipline(), Committee.of(town.genesis), 9, town.nowMillis(), VersionEnds.NONE);
 
         for (Operation ordinary : List.of(
                 new Operation.Transfer(1, 1, "Eggs"),

@@ -31,8 +31,10 @@ final class ClaimBook {
     private final long timeMillis;
     private final int version;
     private final boolean isVersion2;
+    private final long lastMillisOfVersion2;
 
-    ClaimBook(Records records, Trees trees, Meter meter, long timeMillis) {
+    ClaimBook(Records records, Trees trees, Meter meter, long timeMillis, VersionEnds ends) {
+        this.lastMillisOfVersion2 = ends.secondMillis();
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
@@ -56,7 +58,18 @@ final class ClaimBook {
                 && (isVersion2
                         || key.slot() != ClaimKey.REFUND
                         || find(key.party(), key.withParty(creditor).withSlot(ClaimKey.INVOICE))
+                                .filter(invoice -> canBeRefundOf(invoice, claim))
                                 .isEmpty());
+    }
+
+    /** For one that has ended. A whole invoice cannot have been refunded before the day on which it was paid. */
+    private static boolean canBeRefundOf(Claim invoice, Claim refund) {
+        return refund.amount() <= invoice.paid() && (refund.amount() < invoice.amount() || invoice.day() <= refund.day());
+    }
+
+    /** For one that is {@linkplain #find found}. Version 2 let a new invoice inherit the refund of a forgotten one with its name. */
+    boolean mayBeInherited(Claim refund) {
+        return !isVersion2 && refund.hasLapsedAt(lastMillisOfVersion2);
     }
 
     /** An invoice holds its name until it is forgotten, and so does its refund. */

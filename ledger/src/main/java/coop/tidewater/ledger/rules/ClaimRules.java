@@ -172,6 +172,9 @@ final class ClaimRules {
         }
         ClaimKey key = refund.key().withParty(seller);
         Optional<Claim> before = claims.find(refund.party(), key);
+        if (before.filter(claims::mayBeInherited).isPresent()) {
+            return Plan.refused(Verdict.CANNOT_TELL);
+        }
         if (before.filter(earlier -> earlier.amount() >= refund.amount()).isPresent()) {
             return Plan.refused(Verdict.CLAIM_EXISTS);
         }

@@ -289,9 +289,7 @@ final class DebtBook {
         Optional<Mandate.Monthly> rent = rentCalled(name, creditor);
         Verdict ofMonths = ofSettledMonths(creditor, name);
         if (rent.isEmpty()) {
-            return claims.mayHaveAny(creditor) && wasPaid(creditor, ClaimKey.of(debtor, name, 0))
-                    ? Verdict.ALREADY_PAID
-                    : ofMonths;
+            return claims.mayHaveAny(creditor) ? ofEndedClaims(creditor, ClaimKey.of(debtor, name, 0), ofMonths) : ofMonths;
         }
         if (isVersion2) {
             long last = rent.get().nextMonth() - 1;
@@ -317,11 +315,18 @@ final class DebtBook {
         return Months.openAt(timeMillis).anyMatch(isSettled) ? Verdict.CANNOT_TELL : Verdict.NO_SUCH_CLAIM;
     }
 
+    private Verdict ofEndedClaims(long creditor, ClaimKey named, Verdict ofMonths) {
+        if (ofMonths == Verdict.ALREADY_PAID || wasPaid(creditor, named)) {
+            return Verdict.ALREADY_PAID;
+        }
+        return claims.find(creditor, named.withSlot(ClaimKey.REFUND)).filter(claims::mayBeInherited).isPresent() ? Verdict.CANNOT_TELL : ofMonths;
+    }
+
     private boolean wasPaid(long creditor, ClaimKey named) {
         return Stream.of(named.withSlot(ClaimKey.INVOICE), named.withSlot(ClaimKey.REFUND))
                 .anyMatch(key -> noted.containsKey(new Place(creditor, key))
                         || claims.find(creditor, key)
-                                .filter(ended -> ended.consent() != Claim.Consent.DECLINED)
+                                .filter(ended -> ended.consent() != Claim.Consent.DECLINED && !claims.mayBeInherited(ended))
                                 .isPresent());
     }
 

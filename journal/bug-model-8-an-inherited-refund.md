@@ -1,0 +1,13 @@
+# model-8: An invoice from version 2 inherited an old refund
+
+**Found by** the model of debts, at seed 3001593. An invoice was paid and refunded, and over 400 days later version 2 billed its name again. Under version 3, the new invoice's refund got *claim exists*. A larger one would have been counted as partly paid.
+
+**Cause.** Version 3 removes the old refund when it bills ([rules-4](bug-rules-4-and-5-invoices-forgotten-by-chance.md)). Version 2 left it, and a refund does not name its invoice.
+
+**Fix,** from version 3. A lapsed refund is forgotten if it cannot be that invoice's: it exceeds what is paid, or is for the whole amount and older than the payment. Otherwise the records are those of an invoice that stayed open for years after a part was refunded, which must not be refunded again. There the ledger says *cannot tell*, to a refund and to a payment under its name.
+
+**Cost.** That seller pays the refund by a transfer with another reference. It takes a refund that had lapsed when version 2 ended, so the rules now get that time from the epochs. Marking version 3's refunds by their `secret` was my first idea, but clients build codes from it.
+
+**Not covered.** If version 2 billed a name whose refund had not yet lapsed, it showed both parties that refund as the new invoice's. Version 3 does not undo that.
+
+**Tests.** `OwedOrPaidTest.norDoesOneThatVersion2Billed` and the one after it, both seen to fail. The seed agrees.
