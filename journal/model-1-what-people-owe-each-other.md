@@ -14,7 +14,9 @@ CI runs 200 seeds. Under version 2's rules, 383 of 400 seeds disagree. Under ver
 
 Seed 1003398 failed in version 3 for a fault of version 2, which had not counted a row for an ended rent. Its verdict and the balances were right, so the life was upgraded with a wrong debt. The lists are now compared after every block.
 
-Every fourth seed also lives from a state of version 1, with rents that are in arrears, collected or ended, and with paid requests. That state is made up, and today's rules count the vote for the move. It found [model-7](bug-model-7-a-bare-row-reached-an-invoice.md), and an open [fault of spelling](bug-rules-leads-closed-accounts.md), whose month such a life now waits out.
+Every fourth seed also lives from a state of version 1, with rents that are in arrears, collected or ended, and with paid requests. That state is made up, and today's rules count the vote for the move. It found [model-7](bug-model-7-a-bare-row-reached-an-invoice.md), and a [fault of spelling](bug-spellings-rents-of-version-1.md).
+
+A reader found that the judge excused *unseen name* for every sealed transfer in the month of an upgrade, if its payer had settled any rent. Every other transfer now lists the old marks, as our libraries do, and gets no excuse. The rest get it only for a rent that had ended before the upgrade.
 
 **Wrong guesses.** The model followed the ledger where the manual allows both readings:
 

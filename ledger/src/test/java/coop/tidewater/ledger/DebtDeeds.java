@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.ledger.ModelTab.Debt;
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.Version;
@@ -41,6 +42,7 @@ final class DebtDeeds {
     private final List<ModelTab> busy = new ArrayList<>();
     private final List<List<Deed>> payments = new ArrayList<>();
     private int serial;
+    private int sealings;
 
     DebtDeeds(Townsfolk folk, DebtModel model) {
         this.folk = folk;
@@ -148,14 +150,20 @@ final class DebtDeeds {
         return new Operation.PayRequest(tab.creditor, amount, spelt(tab), new ClaimCode(tab.debtor, secret).asMade());
     }
 
+    /** Every other one lists the settled rents too, as our libraries do. */
     private Operation sealed(ModelTab tab, long amount) {
+        var names = new ArrayList<>(NAMES.stream()
+                        .filter(name -> !name.equals(tab.name))
+                        .map(ClaimKey::markOf)
+                        .toList());
+        Collected settled = folk.account(tab.debtor).collected().explainedBy(folk.access(tab.debtor));
+        if (sealings++ % 2 == 0 && !settled.hasName(tab.name, tab.creditor)) {
+            names.addAll(settled.namesBesides(tab.creditor, names));
+        }
         return new SealedTransfer(
                 amount,
                 new Opening(new byte[Opening.SALT_BYTES], tab.name).commitment(),
-                NAMES.stream()
-                        .filter(name -> !name.equals(tab.name))
-                        .map(ClaimKey::markOf)
-                        .toList(),
+                names,
                 Operation.Publish.unsalted(Post.mailboxOf(tab.creditor), new byte[1]));
     }
 

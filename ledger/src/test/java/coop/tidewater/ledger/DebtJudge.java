@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import java.util.HashMap;
 import coop.tidewater.ledger.ModelTab.Debt;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
@@ -36,7 +37,6 @@ final class DebtJudge {
     }
 
     boolean areQuotasFull;
-    long lastMonthOfVersion2 = -1;
 
     private final Ledger ledger;
     private final Townsfolk folk;
@@ -46,12 +46,24 @@ final class DebtJudge {
     private final List<Supplier<String>> story = new ArrayList<>();
     private final List<ModelTab> justEnded = new ArrayList<>();
 
+    /** For each payer, the last month that is settled of any rent which ended before version 3. */
+    private final Map<Long, Long> lastMonthOfOlderNames = new HashMap<>();
+
+    private long lastMonthOfVersion2 = -1;
+
     DebtJudge(Ledger ledger, Townsfolk folk, DebtModel model, Consumer<String> seen) {
         this.ledger = ledger;
         this.folk = folk;
         this.model = model;
         this.lists = new DebtLists(folk);
         this.seen = seen;
+    }
+
+    void endVersion2() {
+        lastMonthOfVersion2 = ModelTab.lastOpenMonth(folk.nowMillis());
+        model.tabs().filter(tab -> tab.rent == null).forEach(tab -> tab.months.keySet().stream()
+                .filter(tab::isSettled)
+                .forEach(month -> lastMonthOfOlderNames.merge(tab.debtor, month, Math::max)));
     }
 
     void note(String event) {
@@ -151,11 +163,8 @@ final class DebtJudge {
 
     /** A program that was written for version 2 does not say that it has looked at that version's marks. */
     private boolean lacksOlderNames(long payer, SealedTransfer transfer) {
-        return ModelTab.firstOpenMonth(folk.nowMillis()) <= lastMonthOfVersion2
-                && !transfer.otherNames().contains(0L)
-                && model.tabs()
-                        .anyMatch(tab ->
-                                tab.debtor == payer && tab.hasSettledFrom(ModelTab.firstOpenMonth(folk.nowMillis())));
+        return ModelTab.firstOpenMonth(folk.nowMillis()) <= lastMonthOfOlderNames.getOrDefault(payer, -1L)
+                && !transfer.otherNames().contains(0L);
     }
 
     /** Tells the model of a change of keys, unless it still waits. */

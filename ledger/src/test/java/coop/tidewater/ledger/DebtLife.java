@@ -82,18 +82,9 @@ final class DebtLife {
         order(folk.asTrustees(TREASURY, new Operation.Vote(TREASURY, new Motion.Grant(allowance))));
     }
 
-    /** It waits out the month of a rent that only version 1's spelling names (journal/bug-rules-leads-closed-accounts.md). */
     void upgrade() {
-        long month = ModelTab.firstOpenMonth(town.nowMillis());
-        if (model.lastSecondOfVersion1 >= 0
-                && PEOPLE.stream()
-                        .anyMatch(one -> folk.account(one).collected().of("", one, month, folk.access(one))
-                                == Collected.Known.UNKNOWN)) {
-            town.pass(Duration.ofDays(32).toMillis());
-            model.passTo(town.nowMillis());
-        }
         model.endVersion2();
-        judge.lastMonthOfVersion2 = ModelTab.lastOpenMonth(town.nowMillis());
+        judge.endVersion2();
         enact(new Change.Upgrade(Version.THIRD, 0));
     }
 

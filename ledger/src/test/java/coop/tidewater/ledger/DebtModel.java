@@ -52,6 +52,10 @@ final class DebtModel {
 
     private final Map<Run, List<Operation.Transfer>> runs = new HashMap<>();
     private final Set<Request> paidInVersion1 = new HashSet<>();
+
+    /** With its month. From version 3 on, only those whose mandates had ended by then. */
+    private final Map<ModelTab, Long> collectedInVersion1 = new HashMap<>();
+
     private long nowMillis;
 
     long lastSecondOfVersion1 = -1;
@@ -86,7 +90,17 @@ final class DebtModel {
         tabs().toList().forEach(tab -> tab.passTo(millis, reverseOf(tab)));
     }
 
+    void collectInVersion1(ModelTab tab, long month) {
+        collectedInVersion1.put(tab, month);
+    }
+
+    private boolean hasSettledAnUnknownRent(long payer) {
+        return collectedInVersion1.entrySet().stream()
+                .anyMatch(rent -> rent.getKey().debtor == payer && rent.getValue() >= ModelTab.firstOpenMonth(nowMillis));
+    }
+
     void endVersion2() {
+        collectedInVersion1.keySet().removeIf(tab -> tab.rent != null);
         tabs().toList().forEach(tab -> tab.endVersion2(nowMillis, reverseOf(tab)));
     }
 
@@ -105,6 +119,7 @@ final class DebtModel {
                         .allMatch(
                                 tab -> isOrdinary(tab) || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
                 ? pay(payer, transfer.recipient(), transfer.amount(), List.of())
+.or(Verdict.CANNOT_TELL, hasSettledAnUnknownRent(payer))
                         .or(Verdict.UNSEEN_NAME, claims > SealedTransfer.MAX_NAMES || between.stream().anyMatch(tab -> hasRefundInDoubt(tab) && !transfer.otherNames().contains(ClaimKey.markOf(tab.name))))
                 : REFUSED;
     }
@@ -212,6 +227,7 @@ final class DebtModel {
                                 amount > owed.stream().mapToLong(Debt::left).sum());
         return refusal.map(ModelAnswer::only)
                 .orElseGet(() -> pay(tab.debtor, tab.creditor, amount, owed))
+                .or(Verdict.CANNOT_TELL, owed.isEmpty() && !tab.name.isEmpty() && hasSettledAnUnknownRent(tab.debtor))
                 .or(Verdict.CANNOT_TELL, owed.isEmpty() && !rentOnly && hasRefundInDoubt(tab))
                 .or(Verdict.INSUFFICIENT_FUNDS, amount > balance(tab.debtor))
                 .or(Verdict.OVER_BUDGET, hasTooManyRents(tab));

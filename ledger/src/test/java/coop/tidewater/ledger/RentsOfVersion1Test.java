@@ -1,5 +1,9 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Version;
@@ -59,12 +63,47 @@ class RentsOfVersion1Test {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-rules-leads: two spellings share one claim", withExceptions = AssertionError.class)
     void andEachLeavesItsArrears() {
         moveWithTwins();
         passDays(31);
         cancel(TWIN);
         cancel(RENT);
+
+        assertThat(arrears()).isEqualTo(50);
+    }
+
+    @Test
+    void theArrearsOfOneDoNotSettleTheOther() {
+        moveWithTwins();
+        perform(TENANT, new Operation.Transfer(LANDLORD, 4, "rent"));
+        cancel(TWIN);
+
+        assertThat(List.of(collect(RENT), perform(TENANT, new Operation.Transfer(LANDLORD, 6, "rent (10)")))).containsOnly(Verdict.DONE);
+        assertThat(arrears()).isZero();
+    }
+
+    @Test
+    void aMonthThatBothPassOverStaysOwedForBoth() {
+        moveWithTwins();
+        passDays(31);
+        for (Mandate.Monthly rent : List.of(RENT, TWIN)) {
+            assertThat(perform(LANDLORD, new Operation.Collect(TENANT, rent.name(), LANDLORD, rent.amount(), MARCH + 1))).isEqualTo(Verdict.DONE);
+        }
+
+        assertThat(arrears()).isEqualTo(50);
+    }
+
+    @Test
+    void soDoesOneFromBeforeBothWereHeld() {
+        moveWithTwins();
+        SigningKey fresh = Town.key("fresh");
+        perform(TENANT, new Operation.AddKey(NewKey.forRotation(fresh, TENANT)));
+        passDays(31);
+        perform(TENANT, new Operation.Vote(TENANT, new Motion.Revoke(KEY)));
+        passDays(62);
+        for (Mandate.Monthly rent : List.of(RENT, TWIN)) {
+            assertThat(town.attempt(ledger, TENANT, fresh, new Operation.Vote(TENANT, new Motion.Cancel(rent.name())))).contains(Verdict.DONE);
+        }
 
         assertThat(arrears()).isEqualTo(50);
     }
@@ -77,13 +116,26 @@ class RentsOfVersion1Test {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-rules-leads: version 1 marked only one spelling",
-            withExceptions = AssertionError.class)
     void howeverItIsSpelt() {
         moveWithAnEndedRent();
 
-        assertThat(byHand("rent")).isNotEqualTo(Verdict.DONE);
+        assertThat(byHand("rent")).isEqualTo(Verdict.CANNOT_TELL);
+        assertThat(List.of(byRow("Bills", "rent"), byRow("RENT", ""))).containsOnly(Verdict.CANNOT_TELL);
+    }
+
+    @Test
+    void thatDoubtYieldsToThePayersWordAndEndsWithTheMonth() {
+        moveWithAnEndedRent();
+        assertThat(List.of(byHand(""), byHand("Eggs (checked)"), byRow("Wages (checked)", "Wage"))).containsOnly(Verdict.DONE);
+
+        passDays(31);
+        assertThat(byRow("Wages", "Wage")).isEqualTo(Verdict.DONE);
+    }
+
+    private Verdict byRow(String run, String reference) {
+        var rows = List.of(new Operation.Transfer(LANDLORD, 1, reference));
+        Outcome outcome = town.perform(ledger, TENANT, new PaymentRun(run, rows).batch(0));
+        return outcome.skipped().getOrDefault(0, outcome.verdict());
     }
 
     private void moveWithTwins() {

@@ -74,6 +74,7 @@ final class Version1Past {
                 paid.paid = mandate.amount();
                 paid.touch(moveMillis);
                 tab.months.put(month, paid);
+                model.collectInVersion1(tab, month);
             }
         }));
         model.lastSecondOfVersion1 = moveMillis / 1000 + 3_600;

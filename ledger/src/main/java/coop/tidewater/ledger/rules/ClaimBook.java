@@ -171,26 +171,45 @@ final class ClaimBook {
 
     /** For months whose claims have no room. Their mandate's room covers the note. */
     void noteOwedThrough(long debtor, Mandate.Monthly rent, long month) {
-        setNote(
-                debtor,
-                rent,
-                Optional.of(Math.max(month, owedThrough(debtor, rent).orElse(month))));
+        setNote(debtor, keyOfNote(rent), Optional.of(Math.max(month, owedThrough(debtor, rent).orElse(month))));
     }
 
-    private void setNote(long debtor, Mandate.Monthly rent, Optional<Long> month) {
-        trees.of(Sorts.OWED_THROUGH, debtor).set(keyOfNote(rent), month);
-        trees.of(Sorts.CLAIMED_THROUGH, rent.recipient()).set(keyOfNote(rent).withParty(debtor), month);
+    /** The same for one of {@link TwinRents} that is held, whose claims would be taken for the other's. */
+    void noteTwinOwedThrough(long debtor, Mandate.Monthly rent, long month) {
+        setNote(debtor, keyOfNote(rent).withSlot(rent.amount()), Optional.of(month));
+    }
+
+    private void setNote(long debtor, ClaimKey key, Optional<Long> month) {
+        trees.of(Sorts.OWED_THROUGH, debtor).set(key, month);
+        trees.of(Sorts.CLAIMED_THROUGH, key.party()).set(key.withParty(debtor), month);
     }
 
     Optional<Long> owedThrough(long debtor, Mandate.Monthly rent) {
-        return isVersion2 || !trees.hasAccount(rent.recipient())
-                ? Optional.empty()
-                : trees.of(Sorts.OWED_THROUGH, debtor).get(keyOfNote(rent));
+        return notesOf(debtor, rent).stream().map(Map.Entry::getValue).max(Long::compare);
     }
 
     void dropOwedThrough(long debtor, Mandate.Monthly rent) {
-        if (owedThrough(debtor, rent).isPresent()) {
-            setNote(debtor, rent, Optional.empty());
+        notesOf(debtor, rent).forEach(note -> setNote(debtor, note.getKey(), Optional.empty()));
+    }
+
+    private List<Map.Entry<ClaimKey, Long>> notesOf(long debtor, Mandate.Monthly rent) {
+        if (isVersion2 || !trees.hasAccount(rent.recipient())) {
+            return List.of();
+        }
+        ClaimKey named = keyOfNote(rent);
+        return Stream.of(named, named.withSlot(rent.amount()))
+                .flatMap(key -> trees.of(Sorts.OWED_THROUGH, debtor).get(key).map(month -> Map.entry(key, month)).stream())
+                .toList();
+    }
+
+    /** Moves the written months of a rent that ends out of its twin's way. */
+    void setApart(long debtor, Mandate.Monthly rent) {
+        Mandate.Monthly apart = TwinRents.apart(rent);
+        for (Map.Entry<ClaimKey, Claim> each : named(rent.recipient(), keyOf(debtor, rent, 0))) {
+            if (each.getKey().isOfRent() && TwinRents.isMonthOf(rent, each.getValue())) {
+                list(rent.recipient(), each.getKey(), each.getValue(), false);
+                put(rent.recipient(), keyOf(debtor, apart, each.getKey().month()), each.getValue().withName(apart.name()));
+            }
         }
     }
 

@@ -177,7 +177,7 @@ final class DebtBook {
                     .filter(rent -> rent.isDueIn(key.month()))
                     .ifPresent(rent -> {
                         ofName.subMap(key.withSlot(ClaimKey.slotOf(rent.nextMonth())), key)
-                                .forEach((passedOver, owed) -> noted.put(new Place(creditor, passedOver), owed));
+                                .forEach((passedOver, owed) -> passOver(rent, passedOver, owed));
                         // Version 1 let an account have one payment under two spellings.
                         access = access.withMonthlies(
                                 each -> each.amount() == rent.amount() && isCalled(each, rent.name(), creditor)
@@ -185,6 +185,22 @@ final class DebtBook {
                                         : each);
                     });
         }
+    }
+
+    private void passOver(Mandate.Monthly rent, ClaimKey key, Claim owed) {
+        if (isVersion2 || owed.amount() == rent.amount() || TwinRents.of(rent, access).noneMatch(twin -> TwinRents.isMonthOf(twin, owed))) {
+            noted.put(new Place(rent.recipient(), key), owed);
+        } else {
+            String name = TwinRents.apart(rent).name();
+            noted.put(new Place(rent.recipient(), ClaimKey.of(debtor, name, key.slot())), Claim.ofRent(name, rent.amount(), key.month()));
+        }
+    }
+
+    /** Whether any name, to anybody, could be another spelling of a rent that is settled for this month. */
+    boolean hasSettledAnUnknownRent() {
+        return !isVersion2
+                && !collected.marks().isEmpty()
+                && Months.openAt(timeMillis).anyMatch(month -> collected.hasUnknownSpelling(month, access));
     }
 
     /** Whether any name without one of those marks could mean something to {@link #pay}. */

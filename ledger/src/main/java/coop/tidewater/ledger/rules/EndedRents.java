@@ -17,6 +17,9 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
 
     void accrue(long payer, Access stored, Access changed) {
         List<Stopped> all = stopped(payer, stored, changed);
+        stored.monthlies()
+                .filter(rent -> endsBesideATwin(rent, stored, changed))
+                .forEach(rent -> claims.setApart(payer, rent));
         boolean lacksRoom = version >= Version.THIRD
                 && !claims.hasRoom(
                         payer,
@@ -24,14 +27,16 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
                                 .mapToLong(each -> claims.bytesToAccrue(payer, each.rent, each.lastMonth))
                                 .sum());
         for (Stopped each : all) {
-            if (!lacksRoom) {
+            if (hasTwin(each.rent, stored) && goesOn(each.rent.onHold(), changed)) {
+                claims.noteTwinOwedThrough(payer, each.rent, each.lastMonth);
+            } else if (!lacksRoom) {
                 claims.accrue(payer, each.rent, each.lastMonth);
             } else if (each.rent.isDueIn(each.lastMonth)) {
                 accrueWithoutRoom(payer, each, changed);
             }
         }
         stored.monthlies().filter(rent -> !goesOn(rent, changed)).forEach(rent -> {
-            if (changed.monthlies().noneMatch(later -> later.isFor(rent.name(), rent.recipient(), rent.amount()))) {
+            if (hasEnded(rent, changed)) {
                 claims.dropOwedThrough(payer, rent);
             }
             claims.releaseIfQuit(rent.recipient(), payer);
@@ -61,7 +66,7 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
         return stored.monthlies()
                 .filter(rent -> !goesOn(rent, changed) && trees.hasAccount(rent.recipient()))
                 .flatMap(
-                        rent -> lastMonthOf(payer, rent, stored, changed).map(last -> new Stopped(rent, last)).stream())
+                        rent -> lastMonthOf(payer, rent, stored, changed).map(last -> new Stopped(endsBesideATwin(rent, stored, changed) ? TwinRents.apart(rent) : rent, last)).stream())
                 .toList();
     }
 
@@ -85,6 +90,18 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
                 .filter(later -> !later.held() && later.isFor(rent.name(), rent.recipient(), rent.amount()))
                 .mapToLong(later -> later.nextMonth() - 1)
                 .reduce(lastMonth, Math::min);
+    }
+
+    private boolean endsBesideATwin(Mandate.Monthly rent, Access stored, Access changed) {
+        return !goesOn(rent, changed) && hasEnded(rent, changed) && hasTwin(rent, stored);
+    }
+
+    private boolean hasTwin(Mandate.Monthly rent, Access access) {
+        return version >= Version.THIRD && TwinRents.of(rent, access).findAny().isPresent();
+    }
+
+    private static boolean hasEnded(Mandate.Monthly rent, Access access) {
+        return access.monthlies().noneMatch(later -> later.isFor(rent.name(), rent.recipient(), rent.amount()));
     }
 
     private static boolean goesOn(Mandate.Monthly rent, Access access) {

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import java.util.function.Predicate;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
@@ -69,7 +70,11 @@ final class PaymentRules {
     }
 
     Verdict transfer(ActingAccount payer, SealedTransfer sealed) {
-        return debts.of(payer.number()).mayHaveNameBesides(sealed.recipient(), sealed.otherNames())
+        DebtBook book = debts.of(payer.number());
+        if (book.hasSettledAnUnknownRent()) {
+            return Verdict.CANNOT_TELL;
+        }
+        return book.mayHaveNameBesides(sealed.recipient(), sealed.otherNames())
                 ? Verdict.UNSEEN_NAME
                 : transfer(payer, sealed.with(""));
     }
@@ -77,7 +82,11 @@ final class PaymentRules {
     /** @param isOnlyForAClaim otherwise one that names no claim is an ordinary payment */
     private Verdict pay(long payer, DebtBook book, Operation.Transfer transfer, boolean isOnlyForAClaim) {
         Verdict verdict = book.pay(transfer.recipient(), transfer.reference(), transfer.amount());
-        return verdict == Verdict.DONE || (verdict == Verdict.NO_SUCH_CLAIM && !isOnlyForAClaim)
+        boolean isOrdinary = verdict == Verdict.NO_SUCH_CLAIM && !isOnlyForAClaim;
+        if (isOrdinary && !transfer.reference().isEmpty() && book.hasSettledAnUnknownRent() && !PaymentName.isChecked(transfer.reference())) {
+            return Verdict.CANNOT_TELL;
+        }
+        return verdict == Verdict.DONE || isOrdinary
                 ? move(payer, transfer.recipient(), transfer.amount(), book)
                 : verdict;
     }
@@ -107,7 +116,7 @@ final class PaymentRules {
     /** It is dated anew each time, so it may be any whose mark version 2 dropped. */
     private boolean isInDoubt(Operation.PayFrom asked) {
         return hasName(asked.invoice())
-                && !DroppedRequests.isChecked(asked.invoice().reference())
+                && !PaymentName.isChecked(asked.invoice().reference())
                 && (!requests.droppedBy(asked.treasury(), false).isComplete()
                         || requests.mayHaveDropped(asked.treasury(), asked.invoice()));
     }
@@ -235,12 +244,12 @@ final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
-        DroppedRequests dropped = DroppedRequests.isChecked(batch.run().name()) ? DroppedRequests.NONE : requests.droppedBy(payer.number(), false);
+        Predicate<Operation.Transfer> isInDoubt = rowsInDoubt(payer.number(), book, batch.run().name());
         var skipped = new HashMap<Integer, Verdict>();
         var payable = new ArrayList<Operation.Transfer>(batch.payments());
         for (int place = 0; place < batch.payments(); place++) {
             Operation.Transfer row = batch.rows().get(place);
-            Verdict ofRow = payRow(payer.number(), book, row, batch.run().name(), dropped);
+            Verdict ofRow = payRow(payer.number(), book, row, batch.run().name(), isInDoubt);
             if (ofRow == Verdict.DONE) {
                 payable.add(row);
             } else {
@@ -261,7 +270,7 @@ final class PaymentRules {
     }
 
     /** What is owed comes first: a request's mark does not say which month or part it was for. */
-    private Verdict payRow(long payer, DebtBook book, Operation.Transfer row, String run, DroppedRequests dropped) {
+    private Verdict payRow(long payer, DebtBook book, Operation.Transfer row, String run, Predicate<Operation.Transfer> isInDoubt) {
         boolean isMarked = !row.reference().isEmpty()
                 && requests.find(payer, asRequest(row))
                         .filter(paid -> !paid.byRow())
@@ -273,9 +282,19 @@ final class PaymentRules {
         if (isMarked) {
             return Verdict.ALREADY_PAID;
         }
-        // A row has no date, so it may be any request whose mark is gone.
-        boolean isInDoubt = !row.reference().isEmpty() && (!dropped.isComplete() || dropped.mayHave(asRequest(row)));
-        return isInDoubt ? Verdict.CANNOT_TELL : Verdict.DONE;
+        return isInDoubt.test(row) ? Verdict.CANNOT_TELL : Verdict.DONE;
+    }
+
+    /** A row has no date, so it may be any request whose mark is gone. */
+    private Predicate<Operation.Transfer> rowsInDoubt(long payer, DebtBook book, String run) {
+        if (PaymentName.isChecked(run)) {
+            return _ -> false;
+        }
+        if (book.hasSettledAnUnknownRent()) {
+            return _ -> true;
+        }
+        DroppedRequests dropped = requests.droppedBy(payer, false);
+        return row -> !row.reference().isEmpty() && (!dropped.isComplete() || dropped.mayHave(asRequest(row)));
     }
 
     private Operation.PayRequest asRequest(Operation.Transfer row) {

@@ -48,7 +48,16 @@ public record Collected(long month, List<Long> marks) {
         }
         boolean isForgotten =
                 asked < month - 1 || (asked < month && marksOf(month).stream().anyMatch(mark -> mark < EARLIER));
-        return isForgotten || ofMonth.stream().anyMatch(mark -> mark < FOLDED) ? Known.UNKNOWN : Known.UNSETTLED;
+        return isForgotten || hasSpelt(ofMonth) ? Known.UNKNOWN : Known.UNSETTLED;
+    }
+
+    /** Whether version 1 collected a rent for that month which none of these mandates explains. */
+    public boolean hasUnknownSpelling(long asked, Access payer) {
+        return hasSpelt(marksOf(asked)) && hasSpelt(explainedBy(payer).marksOf(asked));
+    }
+
+    private static boolean hasSpelt(List<Long> ofMonth) {
+        return ofMonth.stream().anyMatch(mark -> mark < FOLDED);
     }
 
     /** Whether {@link #of} could say that anything to that recipient is settled. It hashes nothing. */

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** When two spellings name the same run, request or mandate (docs/PROTOCOL.md, "Names"). */
 public final class PaymentName {
+    /** At the end of a name, it is the payer's word that the statement shows no such payment. It counts only where the ledger cannot tell. */
+    public static final String CHECKED = "(checked)";
+
     /**
      * Latin, Greek, Cyrillic, Armenian, Georgian and the wide forms. Unicode has assigned all of these, and never changes how an assigned
      * character decomposes or folds. So nodes on different releases of Java agree, as they would not on a character that is yet to come.
@@ -30,6 +33,10 @@ public final class PaymentName {
 
     public static boolean same(String one, String other) {
         return one.equals(other) || fold(one).equals(fold(other));
+    }
+
+    public static boolean isChecked(String name) {
+        return fold(name).endsWith(CHECKED);
     }
 
     /** The name without its capitals and its spaces, but for one between two digits: "Flat 1 12" is not "Flat 11 2". */

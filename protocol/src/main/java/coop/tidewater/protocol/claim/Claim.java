@@ -60,6 +60,10 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
         return !isOpen() && day + KEPT_DAYS < dayAt(timeMillis);
     }
 
+    public Claim withName(String other) {
+        return new Claim(other, amount, paid, forgiven, consent, day, secret);
+    }
+
     public Claim withPayment(long more) {
         return new Claim(name, amount, paid + more, forgiven, consent, day, secret);
     }

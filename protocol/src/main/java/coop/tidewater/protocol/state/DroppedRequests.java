@@ -19,15 +19,8 @@ public record DroppedRequests(boolean isComplete, BitSet bits) {
     public static final DroppedRequests NONE = new DroppedRequests(true, new BitSet());
     public static final DroppedRequests OF_VERSION_2 = new DroppedRequests(false, new BitSet());
 
-    /** At the end of a run's name or of a treasury's reference, it is the payer's word that the statement shows no such payment. */
-    public static final String CHECKED = "(checked)";
-
     private static final int BYTES = 4 << 10;
     private static final int BITS_OF_MARK = 8;
-
-    public static boolean isChecked(String name) {
-        return PaymentName.fold(name).endsWith(CHECKED);
-    }
 
     public boolean mayHave(Operation.PayRequest request) {
         return !bits.isEmpty() && bitsOf(PaidRequests.markOf(request)).allMatch(bits::get);
