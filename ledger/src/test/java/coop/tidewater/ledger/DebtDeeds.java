@@ -1,10 +1,10 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.ledger.ModelTab.Debt;
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
@@ -153,9 +153,9 @@ final class DebtDeeds {
     /** Every other one lists the settled rents too, as our libraries do. */
     private Operation sealed(ModelTab tab, long amount) {
         var names = new ArrayList<>(NAMES.stream()
-                        .filter(name -> !name.equals(tab.name))
-                        .map(ClaimKey::markOf)
-                        .toList());
+                .filter(name -> !name.equals(tab.name))
+                .map(ClaimKey::markOf)
+                .toList());
         Collected settled = folk.account(tab.debtor).collected().explainedBy(folk.access(tab.debtor));
         if (sealings++ % 2 == 0 && !settled.hasName(tab.name, tab.creditor)) {
             names.addAll(settled.namesBesides(tab.creditor, names));

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.HashMap;
 import coop.tidewater.ledger.ModelTab.Debt;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
@@ -18,6 +17,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,9 +61,11 @@ final class DebtJudge {
 
     void endVersion2() {
         lastMonthOfVersion2 = ModelTab.lastOpenMonth(folk.nowMillis());
-        model.tabs().filter(tab -> tab.rent == null).forEach(tab -> tab.months.keySet().stream()
-                .filter(tab::isSettled)
-                .forEach(month -> lastMonthOfOlderNames.merge(tab.debtor, month, Math::max)));
+        model.tabs()
+                .filter(tab -> tab.rent == null)
+                .forEach(tab -> tab.months.keySet().stream()
+                        .filter(tab::isSettled)
+                        .forEach(month -> lastMonthOfOlderNames.merge(tab.debtor, month, Math::max)));
     }
 
     void note(String event) {

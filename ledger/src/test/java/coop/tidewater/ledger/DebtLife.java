@@ -11,7 +11,6 @@ import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
-import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
@@ -23,7 +22,9 @@ import coop.tidewater.protocol.state.Change;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -45,6 +46,7 @@ final class DebtLife {
     private final DebtDeeds deeds;
     private final DebtJudge judge;
     private final Consumer<String> seen;
+    private final Map<Object, Boolean> usualKinds = new HashMap<>();
 
     /** @param seen is told what kinds of things happen */
     DebtLife(long seed, int version, Consumer<String> seen) {
@@ -100,6 +102,27 @@ final class DebtLife {
         } else {
             calmStep();
         }
+    }
+
+    /** Each town leaves out a random half of the kinds of deeds, so that the others meet more often. */
+    void narrowStep() {
+        if (folk.oneIn(10)) {
+            passTime();
+            return;
+        }
+        List<Deed> some = folk.oneIn(6) ? deeds.ofKeys() : deeds.ofMoney();
+        if (!some.isEmpty() && isUsual(some.getFirst().operation())) {
+            order(some);
+        }
+    }
+
+    private boolean isUsual(Operation operation) {
+        Object kind = switch (operation) {
+            case Operation.ChangeClaim claim -> claim.change().deed();
+            case Operation.Vote vote -> vote.motion().getClass();
+            default -> operation.getClass();
+        };
+        return usualKinds.computeIfAbsent(kind, _ -> folk.oneIn(2));
     }
 
     /** Only money and time. */

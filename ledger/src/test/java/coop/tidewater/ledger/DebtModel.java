@@ -16,7 +16,6 @@ import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.PublicKey;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -96,7 +95,8 @@ final class DebtModel {
 
     private boolean hasSettledAnUnknownRent(long payer) {
         return collectedInVersion1.entrySet().stream()
-                .anyMatch(rent -> rent.getKey().debtor == payer && rent.getValue() >= ModelTab.firstOpenMonth(nowMillis));
+                .anyMatch(
+                        rent -> rent.getKey().debtor == payer && rent.getValue() >= ModelTab.firstOpenMonth(nowMillis));
     }
 
     void endVersion2() {
@@ -119,8 +119,14 @@ final class DebtModel {
                         .allMatch(
                                 tab -> isOrdinary(tab) || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
                 ? pay(payer, transfer.recipient(), transfer.amount(), List.of())
-.or(Verdict.CANNOT_TELL, hasSettledAnUnknownRent(payer))
-                        .or(Verdict.UNSEEN_NAME, claims > SealedTransfer.MAX_NAMES || between.stream().anyMatch(tab -> hasRefundInDoubt(tab) && !transfer.otherNames().contains(ClaimKey.markOf(tab.name))))
+                        .or(Verdict.CANNOT_TELL, hasSettledAnUnknownRent(payer))
+                        .or(
+                                Verdict.UNSEEN_NAME,
+                                claims > SealedTransfer.MAX_NAMES
+                                        || between.stream()
+                                                .anyMatch(tab -> hasRefundInDoubt(tab)
+                                                        && !transfer.otherNames()
+                                                                .contains(ClaimKey.markOf(tab.name))))
                 : REFUSED;
     }
 
@@ -336,7 +342,9 @@ final class DebtModel {
             case ACCEPT -> consent(asDebtor.invoice, change.amount(), Consent.ACCEPTED);
             case DECLINE -> consent(asDebtor.invoice, change.amount(), Consent.DECLINED);
             case FORGIVE -> forgive(asCreditor, change.key(), change.amount());
-            case REFUND -> refund(asDebtor, asCreditor.invoice, change.amount()).or(Verdict.CANNOT_TELL, hasRefundInDoubt(asDebtor));
+            case REFUND ->
+                refund(asDebtor, asCreditor.invoice, change.amount())
+                        .or(Verdict.CANNOT_TELL, hasRefundInDoubt(asDebtor));
         };
     }
 

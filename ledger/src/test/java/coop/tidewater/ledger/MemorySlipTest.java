@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import coop.tidewater.protocol.state.Account;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A member is founded with a rent that nobody was charged for. So its end gives back memory that is not held, as a wrong rule would. */
@@ -48,8 +48,12 @@ class MemorySlipTest {
         try (Ledger ledger = town.open()) {
             var payment = new Operation.Transfer(0, 1);
             assertThat(Stream.of(payment, new Operation.Vote(TENANT, new Motion.Cancel("Rent")), payment)
-                    .map(each -> town.perform(ledger, TENANT, each).verdict())).containsOnly(Verdict.DONE);
-            assertThat(Town.read(ledger, new Query.OfAccount(TENANT)).orElseThrow().usage().of(Quota.MEMORY))
+                            .map(each -> town.perform(ledger, TENANT, each).verdict()))
+                    .containsOnly(Verdict.DONE);
+            assertThat(Town.read(ledger, new Query.OfAccount(TENANT))
+                            .orElseThrow()
+                            .usage()
+                            .of(Quota.MEMORY))
                     .isZero();
         }
     }

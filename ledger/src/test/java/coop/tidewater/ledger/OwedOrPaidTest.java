@@ -326,7 +326,8 @@ class OwedOrPaidTest {
         payAndRefund(20, 20);
         passDays(401);
         sweepSettledClaimsOf(LANDLORD);
-        assertThat(List.of(bill(LANDLORD, TENANT, "No. 7", amount), byHand(amount, "No. 7"))).containsOnly(DONE);
+        assertThat(List.of(bill(LANDLORD, TENANT, "No. 7", amount), byHand(amount, "No. 7")))
+                .containsOnly(DONE);
         upgrade();
     }
 
@@ -452,7 +453,10 @@ class OwedOrPaidTest {
         dropSomeInVersion2();
         passDays(4_000);
 
-        assertThat(List.of(byRow("May", 1, "Wage"), byRow("May (Checked)", 1, "Wage"), byRow("Bills (checked)", 1, "No. 39")))
+        assertThat(List.of(
+                        byRow("May", 1, "Wage"),
+                        byRow("May (Checked)", 1, "Wage"),
+                        byRow("Bills (checked)", 1, "No. 39")))
                 .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
     }
 
@@ -462,7 +466,8 @@ class OwedOrPaidTest {
         becomeTreasury();
 
         assertThat(Stream.of("No. 0", "No. 50 (checked)", "No. 50 (checked)")
-                .map(name -> byOfficers(new Operation.PayRequest(LANDLORD, 1, name, town.nowMillis() / 1000), 0)))
+                        .map(name ->
+                                byOfficers(new Operation.PayRequest(LANDLORD, 1, name, town.nowMillis() / 1000), 0)))
                 .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
     }
 
@@ -498,7 +503,9 @@ class OwedOrPaidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-17: version 1 paid a request by a plain transfer", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "bug-k-17: version 1 paid a request by a plain transfer",
+            withExceptions = AssertionError.class)
     void aRowDoesNotRepeatWhatVersion1SignedForARequest() {
         perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. 0", 0).transfer());
 

@@ -1,10 +1,10 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.VersionEnds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.rules.LedgerRules;
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -56,7 +56,12 @@ final class RandomHistory {
         for (int height = 1; height <= blocks; height++) {
             town.pass(random.nextInt(100));
             var rules = new LedgerRules(
-                    naive, town.genesis.discipline(), Committee.of(town.genesis), height, town.nowMillis(), VersionEnds.NONE);
+                    naive,
+                    town.genesis.discipline(),
+                    Committee.of(town.genesis),
+                    height,
+                    town.nowMillis(),
+                    VersionEnds.NONE);
             var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
             for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
                 Action action =

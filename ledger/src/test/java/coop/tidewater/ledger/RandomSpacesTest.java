@@ -1,10 +1,10 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.VersionEnds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -50,7 +50,12 @@ class RandomSpacesTest {
             var town = new Town();
             var state = new NaiveState(town.open());
             var rules = new LedgerRules(
-                    state, town.genesis.discipline(), Committee.of(town.genesis), 1, town.nowMillis(), VersionEnds.NONE);
+                    state,
+                    town.genesis.discipline(),
+                    Committee.of(town.genesis),
+                    1,
+                    town.nowMillis(),
+                    VersionEnds.NONE);
             long foundedBytes = heldBytes(state);
             rules.apply(town.action(4, new Operation.CreateSpace("board", false)));
             PEOPLE.forEach(person -> model.put(person, person == 4 ? Standing.ADMIN : Standing.OUTSIDE));

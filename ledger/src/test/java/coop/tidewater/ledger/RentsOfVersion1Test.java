@@ -1,9 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.protocol.action.PaymentRun;
-import coop.tidewater.protocol.action.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Version;
@@ -12,11 +8,15 @@ import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant's record is as version 1 left it. The network moves in March 1970, and goes on to version 3 at once. */
 class RentsOfVersion1Test {
@@ -78,7 +77,8 @@ class RentsOfVersion1Test {
         perform(TENANT, new Operation.Transfer(LANDLORD, 4, "rent"));
         cancel(TWIN);
 
-        assertThat(List.of(collect(RENT), perform(TENANT, new Operation.Transfer(LANDLORD, 6, "rent (10)")))).containsOnly(Verdict.DONE);
+        assertThat(List.of(collect(RENT), perform(TENANT, new Operation.Transfer(LANDLORD, 6, "rent (10)"))))
+                .containsOnly(Verdict.DONE);
         assertThat(arrears()).isZero();
     }
 
@@ -87,7 +87,9 @@ class RentsOfVersion1Test {
         moveWithTwins();
         passDays(31);
         for (Mandate.Monthly rent : List.of(RENT, TWIN)) {
-            assertThat(perform(LANDLORD, new Operation.Collect(TENANT, rent.name(), LANDLORD, rent.amount(), MARCH + 1))).isEqualTo(Verdict.DONE);
+            assertThat(perform(
+                            LANDLORD, new Operation.Collect(TENANT, rent.name(), LANDLORD, rent.amount(), MARCH + 1)))
+                    .isEqualTo(Verdict.DONE);
         }
 
         assertThat(arrears()).isEqualTo(50);
@@ -102,7 +104,8 @@ class RentsOfVersion1Test {
         perform(TENANT, new Operation.Vote(TENANT, new Motion.Revoke(KEY)));
         passDays(62);
         for (Mandate.Monthly rent : List.of(RENT, TWIN)) {
-            assertThat(town.attempt(ledger, TENANT, fresh, new Operation.Vote(TENANT, new Motion.Cancel(rent.name())))).contains(Verdict.DONE);
+            assertThat(town.attempt(ledger, TENANT, fresh, new Operation.Vote(TENANT, new Motion.Cancel(rent.name()))))
+                    .contains(Verdict.DONE);
         }
 
         assertThat(arrears()).isEqualTo(50);
@@ -126,7 +129,8 @@ class RentsOfVersion1Test {
     @Test
     void thatDoubtYieldsToThePayersWordAndEndsWithTheMonth() {
         moveWithAnEndedRent();
-        assertThat(List.of(byHand(""), byHand("Eggs (checked)"), byRow("Wages (checked)", "Wage"))).containsOnly(Verdict.DONE);
+        assertThat(List.of(byHand(""), byHand("Eggs (checked)"), byRow("Wages (checked)", "Wage")))
+                .containsOnly(Verdict.DONE);
 
         passDays(31);
         assertThat(byRow("Wages", "Wage")).isEqualTo(Verdict.DONE);

@@ -1,11 +1,11 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.VersionEnds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -133,8 +133,8 @@ class TouchRationTest {
                         3, new Motion.Grant(new Mandate.Monthly(Town.keyOf(3).publicKey(), "Rent", 9, 30, 0))));
         var state = new NaiveState(ledger);
         state.treePages.clear();
-        var rules =
-                new LedgerRules(state, town.genesis.discipline(), Committee.of(town.genesis), 9, town.nowMillis(), VersionEnds.NONE);
+        var rules = new LedgerRules(
+                state, town.genesis.discipline(), Committee.of(town.genesis), 9, town.nowMillis(), VersionEnds.NONE);
 
         for (Operation ordinary : List.of(
                 new Operation.Transfer(1, 1, "Eggs"),

@@ -64,7 +64,8 @@ final class ClaimBook {
 
     /** For one that has ended. A whole invoice cannot have been refunded before the day on which it was paid. */
     private static boolean canBeRefundOf(Claim invoice, Claim refund) {
-        return refund.amount() <= invoice.paid() && (refund.amount() < invoice.amount() || invoice.day() <= refund.day());
+        return refund.amount() <= invoice.paid()
+                && (refund.amount() < invoice.amount() || invoice.day() <= refund.day());
     }
 
     /** For one that is {@linkplain #find found}. Version 2 let a new invoice inherit the refund of a forgotten one with its name. */
@@ -171,7 +172,10 @@ final class ClaimBook {
 
     /** For months whose claims have no room. Their mandate's room covers the note. */
     void noteOwedThrough(long debtor, Mandate.Monthly rent, long month) {
-        setNote(debtor, keyOfNote(rent), Optional.of(Math.max(month, owedThrough(debtor, rent).orElse(month))));
+        setNote(
+                debtor,
+                keyOfNote(rent),
+                Optional.of(Math.max(month, owedThrough(debtor, rent).orElse(month))));
     }
 
     /** The same for one of {@link TwinRents} that is held, whose claims would be taken for the other's. */
@@ -198,7 +202,8 @@ final class ClaimBook {
         }
         ClaimKey named = keyOfNote(rent);
         return Stream.of(named, named.withSlot(rent.amount()))
-                .flatMap(key -> trees.of(Sorts.OWED_THROUGH, debtor).get(key).map(month -> Map.entry(key, month)).stream())
+                .flatMap(key ->
+                        trees.of(Sorts.OWED_THROUGH, debtor).get(key).map(month -> Map.entry(key, month)).stream())
                 .toList();
     }
 
@@ -208,7 +213,10 @@ final class ClaimBook {
         for (Map.Entry<ClaimKey, Claim> each : named(rent.recipient(), keyOf(debtor, rent, 0))) {
             if (each.getKey().isOfRent() && TwinRents.isMonthOf(rent, each.getValue())) {
                 list(rent.recipient(), each.getKey(), each.getValue(), false);
-                put(rent.recipient(), keyOf(debtor, apart, each.getKey().month()), each.getValue().withName(apart.name()));
+                put(
+                        rent.recipient(),
+                        keyOf(debtor, apart, each.getKey().month()),
+                        each.getValue().withName(apart.name()));
             }
         }
     }

@@ -111,7 +111,8 @@ final class CreditRules {
                 .change(
                         before.coop(),
                         coop -> coop.withBacking(new CoopCredit(
-                                coop.backing().ceiling(), meter.sum(coop.backing().backed(), after.backed() - before.backed()))));
+                                coop.backing().ceiling(),
+                                meter.sum(coop.backing().backed(), after.backed() - before.backed()))));
     }
 
     static Verdict check(Change.SetCeiling change, Records records) {

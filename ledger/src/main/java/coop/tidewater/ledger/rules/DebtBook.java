@@ -188,11 +188,15 @@ final class DebtBook {
     }
 
     private void passOver(Mandate.Monthly rent, ClaimKey key, Claim owed) {
-        if (isVersion2 || owed.amount() == rent.amount() || TwinRents.of(rent, access).noneMatch(twin -> TwinRents.isMonthOf(twin, owed))) {
+        if (isVersion2
+                || owed.amount() == rent.amount()
+                || TwinRents.of(rent, access).noneMatch(twin -> TwinRents.isMonthOf(twin, owed))) {
             noted.put(new Place(rent.recipient(), key), owed);
         } else {
             String name = TwinRents.apart(rent).name();
-            noted.put(new Place(rent.recipient(), ClaimKey.of(debtor, name, key.slot())), Claim.ofRent(name, rent.amount(), key.month()));
+            noted.put(
+                    new Place(rent.recipient(), ClaimKey.of(debtor, name, key.slot())),
+                    Claim.ofRent(name, rent.amount(), key.month()));
         }
     }
 
@@ -305,7 +309,9 @@ final class DebtBook {
         Optional<Mandate.Monthly> rent = rentCalled(name, creditor);
         Verdict ofMonths = ofSettledMonths(creditor, name);
         if (rent.isEmpty()) {
-            return claims.mayHaveAny(creditor) ? ofEndedClaims(creditor, ClaimKey.of(debtor, name, 0), ofMonths) : ofMonths;
+            return claims.mayHaveAny(creditor)
+                    ? ofEndedClaims(creditor, ClaimKey.of(debtor, name, 0), ofMonths)
+                    : ofMonths;
         }
         if (isVersion2) {
             long last = rent.get().nextMonth() - 1;
@@ -335,14 +341,19 @@ final class DebtBook {
         if (ofMonths == Verdict.ALREADY_PAID || wasPaid(creditor, named)) {
             return Verdict.ALREADY_PAID;
         }
-        return claims.find(creditor, named.withSlot(ClaimKey.REFUND)).filter(claims::mayBeInherited).isPresent() ? Verdict.CANNOT_TELL : ofMonths;
+        return claims.find(creditor, named.withSlot(ClaimKey.REFUND))
+                        .filter(claims::mayBeInherited)
+                        .isPresent()
+                ? Verdict.CANNOT_TELL
+                : ofMonths;
     }
 
     private boolean wasPaid(long creditor, ClaimKey named) {
         return Stream.of(named.withSlot(ClaimKey.INVOICE), named.withSlot(ClaimKey.REFUND))
                 .anyMatch(key -> noted.containsKey(new Place(creditor, key))
                         || claims.find(creditor, key)
-                                .filter(ended -> ended.consent() != Claim.Consent.DECLINED && !claims.mayBeInherited(ended))
+                                .filter(ended ->
+                                        ended.consent() != Claim.Consent.DECLINED && !claims.mayBeInherited(ended))
                                 .isPresent());
     }
 

@@ -65,8 +65,10 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
         // Version 1 let a rent name an account that did not exist.
         return stored.monthlies()
                 .filter(rent -> !goesOn(rent, changed) && trees.hasAccount(rent.recipient()))
-                .flatMap(
-                        rent -> lastMonthOf(payer, rent, stored, changed).map(last -> new Stopped(endsBesideATwin(rent, stored, changed) ? TwinRents.apart(rent) : rent, last)).stream())
+                .flatMap(rent -> lastMonthOf(payer, rent, stored, changed)
+                        .map(last -> new Stopped(
+                                endsBesideATwin(rent, stored, changed) ? TwinRents.apart(rent) : rent, last))
+                        .stream())
                 .toList();
     }
 

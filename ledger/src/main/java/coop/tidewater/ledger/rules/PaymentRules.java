@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import java.util.function.Predicate;
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -9,6 +7,7 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Voter;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
@@ -21,6 +20,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Transfers, requests, claims and monthly payments, and what a treasury may pay. A payment that has a name is made once. */
@@ -83,7 +83,10 @@ final class PaymentRules {
     private Verdict pay(long payer, DebtBook book, Operation.Transfer transfer, boolean isOnlyForAClaim) {
         Verdict verdict = book.pay(transfer.recipient(), transfer.reference(), transfer.amount());
         boolean isOrdinary = verdict == Verdict.NO_SUCH_CLAIM && !isOnlyForAClaim;
-        if (isOrdinary && !transfer.reference().isEmpty() && book.hasSettledAnUnknownRent() && !PaymentName.isChecked(transfer.reference())) {
+        if (isOrdinary
+                && !transfer.reference().isEmpty()
+                && book.hasSettledAnUnknownRent()
+                && !PaymentName.isChecked(transfer.reference())) {
             return Verdict.CANNOT_TELL;
         }
         return verdict == Verdict.DONE || isOrdinary
@@ -97,7 +100,9 @@ final class PaymentRules {
             return once(
                     payer.number(),
                     isVersion2 ? request : request.asAsked(),
-                    () -> isInDoubt(payer.number(), request) ? Verdict.CANNOT_TELL : transfer(payer, request.transfer()));
+                    () -> isInDoubt(payer.number(), request)
+                            ? Verdict.CANNOT_TELL
+                            : transfer(payer, request.transfer()));
         }
         if (accessOf(payer.number()).board().areOfficers()) {
             return Verdict.NO_MANDATE;
@@ -188,7 +193,12 @@ final class PaymentRules {
         Operation.PayRequest dated =
                 code.isPresent() ? asRequest(asked.invoice().transfer()) : asked.invoice();
         if (asked.left() == 0) {
-            return once(asked.treasury(), dated, () -> isInDoubt(asked) ? Verdict.CANNOT_TELL : payIfCarried(asked, consent.access(), code.isPresent()));
+            return once(
+                    asked.treasury(),
+                    dated,
+                    () -> isInDoubt(asked)
+                            ? Verdict.CANNOT_TELL
+                            : payIfCarried(asked, consent.access(), code.isPresent()));
         }
         // Paying changes what is left, and that stops a repeat.
         if (!debts.of(asked.treasury()).hasLeft(dated.recipient(), dated.reference(), asked.left())) {
@@ -244,7 +254,8 @@ final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
-        Predicate<Operation.Transfer> isInDoubt = rowsInDoubt(payer.number(), book, batch.run().name());
+        Predicate<Operation.Transfer> isInDoubt =
+                rowsInDoubt(payer.number(), book, batch.run().name());
         var skipped = new HashMap<Integer, Verdict>();
         var payable = new ArrayList<Operation.Transfer>(batch.payments());
         for (int place = 0; place < batch.payments(); place++) {
@@ -270,7 +281,8 @@ final class PaymentRules {
     }
 
     /** What is owed comes first: a request's mark does not say which month or part it was for. */
-    private Verdict payRow(long payer, DebtBook book, Operation.Transfer row, String run, Predicate<Operation.Transfer> isInDoubt) {
+    private Verdict payRow(
+            long payer, DebtBook book, Operation.Transfer row, String run, Predicate<Operation.Transfer> isInDoubt) {
         boolean isMarked = !row.reference().isEmpty()
                 && requests.find(payer, asRequest(row))
                         .filter(paid -> !paid.byRow())

@@ -52,7 +52,8 @@ final class RequestBook {
 
     /** Whether those terms may have been paid, by a request or a row, though they have no mark. */
     boolean mayHaveDropped(long payer, Operation.PayRequest request) {
-        return droppedBy(payer, false).mayHave(request) || droppedBy(payer, true).mayHave(request);
+        return droppedBy(payer, false).mayHave(request)
+                || droppedBy(payer, true).mayHave(request);
     }
 
     /** It never fails for room. The co-op alone answers for these entries, so that they cost no member a rent. */

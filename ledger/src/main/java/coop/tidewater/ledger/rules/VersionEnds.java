@@ -12,13 +12,15 @@ public record VersionEnds(long firstMillis, long secondMillis) {
         VersionEnds ends = NONE;
         for (var change : lineage.changes()) {
             BlockHeader last = change.lastBlock().header();
-            ends = ends.withBlock(lineage.committee(last.epoch()).orElseThrow().roster().version(), last.timeMillis());
+            ends = ends.withBlock(
+                    lineage.committee(last.epoch()).orElseThrow().roster().version(), last.timeMillis());
         }
         return ends;
     }
 
     public VersionEnds withBlock(int version, long timeMillis) {
         return new VersionEnds(
-                Version.isRetired(version) ? timeMillis : firstMillis, version == Version.SECOND ? timeMillis : secondMillis);
+                Version.isRetired(version) ? timeMillis : firstMillis,
+                version == Version.SECOND ? timeMillis : secondMillis);
     }
 }

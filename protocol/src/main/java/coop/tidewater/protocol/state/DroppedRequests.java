@@ -1,11 +1,8 @@
 package coop.tidewater.protocol.state;
 
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 

@@ -63,7 +63,10 @@ public final class Sorts {
 
     /** Once it has had no room for a mark. The key says whether they are those of rows. */
     public static final Sort<Boolean, DroppedRequests> DROPPED_REQUESTS = new Sort<>(
-            7, Owner.Kind.ACCOUNT, new Format<>(Decoder::flag, (byRow, out) -> out.flag(byRow)), new Format<>(DroppedRequests::decode, DroppedRequests::encode));
+            7,
+            Owner.Kind.ACCOUNT,
+            new Format<>(Decoder::flag, (byRow, out) -> out.flag(byRow)),
+            new Format<>(DroppedRequests::decode, DroppedRequests::encode));
 
     /** The accounts that may read it, each with the key that named it. That ends when the key leaves, since it may have been a thief's. */
     public static final Sort<Long, PublicKey> READERS =
