@@ -176,6 +176,8 @@ final class Council {
             case Change.Remove remove -> size > Governance.MIN_SEATS ? Verdict.DONE : Verdict.TOO_FEW_SEATS;
             case Change.Issue issue
             when records.accounts().get(issue.recipient()).isEmpty() -> Verdict.NO_SUCH_ACCOUNT;
+            case Change.Issue issue
+            when records.accounts().get(issue.recipient()).orElseThrow().isRetired() -> Verdict.ACCOUNT_CLOSED;
             case Change.Issue issue ->
                 issue.amount() <= CreditRules.roomInTheSupply(records) ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);

@@ -283,6 +283,9 @@ final class PaymentRules {
     /** What is owed comes first: a request's mark does not say which month or part it was for. */
     private Verdict payRow(
             long payer, DebtBook book, Operation.Transfer row, String run, Predicate<Operation.Transfer> isInDoubt) {
+        if (accounts.get(row.recipient()).filter(Account::isRetired).isPresent()) {
+            return Verdict.ACCOUNT_CLOSED;
+        }
         boolean isMarked = !row.reference().isEmpty()
                 && requests.find(payer, asRequest(row))
                         .filter(paid -> !paid.byRow())

@@ -268,6 +268,11 @@ public record Account(
         return (extras.traits & CLOSED) != 0;
     }
 
+    /** A rescue has taken its number out of use. Nobody has acted for it, and nobody can. */
+    public boolean isRetired() {
+        return isClosed() && key().equals(PublicKey.nobodys()) && usage().equals(Usage.NONE);
+    }
+
     public Account closed() {
         return dismissed().withTraits(extras.traits | CLOSED);
     }

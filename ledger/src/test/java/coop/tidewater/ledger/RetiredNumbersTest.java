@@ -1,0 +1,55 @@
+package coop.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Change;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nothing reaches the number of an account whose enrolment a rescue gave up. */
+class RetiredNumbersTest {
+    private final Town town = new Town();
+    private final long lost = town.perform(
+                    town.open(), Town.STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key("dana"))))
+            .created()
+            .orElseThrow();
+    private final Ledger rescued = town.open();
+
+    @BeforeEach
+    void rescue() {
+        rescued.certify(Town.certified(rescued.restart(Hash.ZERO)));
+    }
+
+    @Test
+    void aRunLeavesOutItsRowAndPaysTheOthers() {
+        assertThat(payWages().skipped()).isEqualTo(Map.of(0, Verdict.ACCOUNT_CLOSED));
+        assertThat(rescued.account(1).orElseThrow().balance()).isEqualTo(Town.BALANCE - 5);
+    }
+
+    @Test
+    void suchARunOpensItToNoInvitation() {
+        payWages();
+        var offer = new Operation.OfferAccount(NewKey.forEnrolment(Town.key("ticket")), 600, OptionalLong.of(lost));
+
+        assertThat(town.perform(rescued, Town.STEWARD, offer).verdict()).isEqualTo(Verdict.ACCOUNT_CLOSED);
+    }
+
+    @Test
+    void noCreditsAreIssuedToIt() {
+        assertThat(town.vote(rescued, new Change.Issue(lost, 20))).isEqualTo(Verdict.ACCOUNT_CLOSED);
+    }
+
+    private Outcome payWages() {
+        var rows = List.of(new Operation.Transfer(lost, 20), new Operation.Transfer(2, 5));
+        return town.perform(rescued, 1, new PaymentRun("Wages", rows).batch(0));
+    }
+}
