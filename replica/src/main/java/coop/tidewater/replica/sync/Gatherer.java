@@ -56,6 +56,9 @@ public final class Gatherer implements Seats {
 
     private static final int PASSED_OVER_MILLIS = 10_000;
 
+    /** For so long a repair asks a busy seat again. It must fail in the end, since a liar can seem busy for ever. */
+    private static final int BUSY_SEAT_MILLIS = 12 * STALL_MILLIS;
+
     /** Repairs always get this, and besides whatever all other traffic leaves of the link. */
     private static final double REPAIR_SHARE_OF_LINK = 0.2;
 
@@ -68,6 +71,7 @@ public final class Gatherer implements Seats {
 
         final CompletableFuture<Boolean> late = new CompletableFuture<>();
         long sentMillis = -1;
+        boolean wasSeatBusy;
 
         Call(Peer peer, Message.AskHistory request, Urgency urgency) {
             this.peer = peer;
@@ -102,6 +106,7 @@ public final class Gatherer implements Seats {
         int unanswered;
         int lateCalls;
         boolean haveAllAnswered = true;
+        long beganMillis;
 
         Gathering(StripeReader reader, ShardQuestion.Cells question, List<Integer> owners, Urgency urgency) {
             this.reader = reader;
@@ -111,6 +116,7 @@ public final class Gatherer implements Seats {
         }
 
         void begin() {
+            beganMillis = clock.nowMillis();
             IntStream.range(0, owners.size())
                     .filter(shard -> owners.get(shard) != ShardPlacement.VACANT)
                     .forEach(unasked::add);
@@ -156,9 +162,18 @@ public final class Gatherer implements Seats {
             call.late.thenRun(() -> unlessDone(shard, () -> lateCalls++));
             call.answer.thenAccept(answer -> unlessDone(shard, () -> {
                 unanswered--;
-                haveAllAnswered &= answer.isPresent();
+                if (answer.isEmpty() && isWorthRepeating(call)) {
+                    unasked.add(shard);
+                } else {
+                    haveAllAnswered &= answer.isPresent();
+                }
                 answer.filter(bytes -> bytes.length > 0).ifPresent(bytes -> take(call.peer, bytes));
             }));
+        }
+
+        /** A seat that gave other answers meanwhile has a queue. To fail would throw away all that its thin link has carried for this period. */
+        boolean isWorthRepeating(Call call) {
+            return urgency == Urgency.REPAIR && call.wasSeatBusy && clock.nowMillis() - beganMillis < BUSY_SEAT_MILLIS;
         }
 
         void unlessDone(int shard, Runnable news) {
@@ -322,6 +337,7 @@ public final class Gatherer implements Seats {
     public void receive(int peer, Message.AskHistory request, Message.Slice slice) {
         Call call = callsTo(peer).get(request);
         if (call != null) {
+            callsTo(peer).values().stream().limit(CALLS_PER_PEER).forEach(sent -> sent.wasSeatBusy = true);
             counters.add(Counters.Mark.HISTORY_BYTES_FETCHED, slice.bytes().length);
             slices.computeIfAbsent(SyncServer.laneOf(request), _ -> new Slices(UNCHECKED_BYTES, this::isFit))
                     .join(peer, slice)

@@ -7,18 +7,26 @@ import coop.tidewater.ledger.history.Seats;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.history.ShardsLackingException;
+import coop.tidewater.ledger.shards.Cell;
+import coop.tidewater.ledger.shards.StripeEncoder;
+import coop.tidewater.ledger.shards.StripeLayout;
+import coop.tidewater.ledger.shards.StripeReader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GathererTest {
     private static final int STEP_MILLIS = 100;
+    private static final StripeEncoder.Encoded ONE_CELL =
+            StripeEncoder.encode(new StripeLayout(1, 1, 1), new byte[] {7}, List.of(0));
 
     private final TestNode node = new TestNode(4);
     private final Gatherer gatherer =
@@ -44,6 +52,58 @@ class GathererTest {
         run(STALL_MILLIS, 1, new byte[] {7});
 
         assertThat(answer.resultNow()).containsExactly(7);
+    }
+
+    /** Seed 9200490. One seat has them all, and its link carries one in a second. */
+    @Test
+    void aRepairOutlastsTheQueueOfASeatThatKeepsAnswering() {
+        List<CompletableFuture<StripeReader>> repairs =
+                IntStream.range(0, 20).mapToObj(this::repairFromSeat1).toList();
+        for (TestNode.Sent asked : List.copyOf(node.sent)) {
+            answerAfterASecond(asked);
+        }
+
+        assertThat(repairs).allSatisfy(repair -> assertThat(repair).isCompleted());
+    }
+
+    @Test
+    void butNotASeatThatIsSilent() {
+        CompletableFuture<StripeReader> repair = repairFromSeat1(0);
+        run(2 * STALL_MILLIS, Integer.MAX_VALUE, new byte[0]);
+
+        assertThat(repair.exceptionNow()).isInstanceOf(ShardsLackingException.class);
+    }
+
+    @Test
+    void norForEverALiarThatAnswersAllElse() {
+        CompletableFuture<StripeReader> withheld = repairFromSeat1(0);
+        for (int period = 1; period <= 70; period++) {
+            CompletableFuture<StripeReader> other = repairFromSeat1(period);
+            answerAfterASecond(node.sent.getLast());
+            assertThat(other).isCompleted();
+        }
+
+        assertThat(withheld.exceptionNow())
+                .isInstanceOfSatisfying(
+                        ShardsLackingException.class,
+                        lacking -> assertThat(lacking.haveAllAnswered()).isFalse());
+    }
+
+    private CompletableFuture<StripeReader> repairFromSeat1(int period) {
+        return gatherer.gather(
+                new StripeReader(ONE_CELL.stripe()),
+                new ShardQuestion.Cells(period, Hash.ZERO, 0, ONE_CELL.stripe(), 0, 1),
+                List.of(1),
+                Seats.Urgency.REPAIR);
+    }
+
+    private void answerAfterASecond(TestNode.Sent asked) {
+        run(1_000, Integer.MAX_VALUE, new byte[0]);
+        var request = (Message.AskHistory) asked.message();
+        byte[] cells = new Encoder()
+                .list(List.of(ONE_CELL.shards().getFirst().cell(0)), Cell::encode)
+                .toBytes();
+        gatherer.receive(asked.peer(), request, Message.Slice.of(request, cells).getFirst());
     }
 
     /** Until a seat gives some bytes. */
