@@ -18,6 +18,6 @@
 Each run receipted all 2,046,788 actions and kept every promise. The calmest runs differ by 0.4 of a core. We had calculated 3.4 cores, which was too gloomy.
 The other 299 are simulated, so this does not show a whole network that checks everything, or one in an overload.
 
-Both runs of `.ci/full-size` also pass with `--set sharesChecking=false`, one seed each. The peak's p99 is 659 ms against 676. Through the stall the p50 is 2.2 s against 1.5, and the p99 9.4 s against 8.8. In the CI those runs and the scenarios still share the checks, and one seed in ten does not.
+Both runs of `.ci/full-size` also pass with `--set sharesChecking=false`, one seed each. The peak's p99 is 659 ms against 676. Through the stall the p50 is 2.2 s against 1.5, and the p99 9.4 s against 8.8. Those runs and the scenarios now check everything too, and keep their limits. The scripted tests and nine seeds in ten still share the checks, which takes more of the replica's paths.
 
 **Test.** `CollusionTest.byDefaultANodeTakesNobodysWordForASignature`, seen to fail. That class's test of spot checks now sets `checking = shared`.

@@ -38,7 +38,12 @@ public record Pace(
                 sharesChecking);
     }
 
+    /** What a node with the default settings keeps. */
     public static Pace standard(int rosterSize) {
-        return of(rosterSize, usualEventMillis(rosterSize), TARGET_UPLINK_BYTES_PER_SECOND, true);
+        return of(rosterSize, usualEventMillis(rosterSize), TARGET_UPLINK_BYTES_PER_SECOND, false);
+    }
+
+    public Pace withSharedChecking() {
+        return new Pace(maxOtherParents, eventMillis, heartbeatMillis, pullDelayMillis, uplinkBytesPerSecond, true);
     }
 }

@@ -188,7 +188,7 @@ class AdmissionBenchmark {
                 host.lineage);
         return new Vouching(
                 node.roster,
-                Pace.standard(SEATS),
+                Pace.standard(SEATS).withSharedChecking(),
                 node.graph,
                 node.tips,
                 certifier,

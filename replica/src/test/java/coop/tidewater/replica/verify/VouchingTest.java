@@ -34,7 +34,7 @@ class VouchingTest {
             new BlockHeader(0, 0, 0, 0, 0, 0, NONE, NONE, NONE, NONE, NONE, Optional.empty());
 
     private final TestNode node = new TestNode(4);
-    private final Pace pace = Pace.standard(4);
+    private final Pace pace = Pace.standard(4).withSharedChecking();
     private final Hashgraph graph = new Hashgraph(4, Rules.standard(4));
     private final Tips tips = new Tips(node.roster, pace, 0, graph, node.reputation, node);
     private final Certifier certifier = new Certifier(
