@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.liar.Insider;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
@@ -69,6 +70,11 @@ class FirstSenderTest {
                 .run(SECONDS, second -> rounds.add(second.round()));
 
         assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.FORKS_TAKEN_AS_CLAIMED)
+                        + result.counts().of(Mark.FORKS_TAKEN_AS_BACKED)
+                        + result.counts().of(Mark.TIPS_CONFIRMED))
+                .as("events that needed a claim or a poll")
+                .isZero();
         assertThat(rounds.subList(BACK_SECOND, HEALED_SECOND + 1)).containsOnly(rounds.get(BACK_SECOND));
         assertThat(rounds.subList(RESUMED_SECOND, SECONDS)).doesNotHaveDuplicates();
     }

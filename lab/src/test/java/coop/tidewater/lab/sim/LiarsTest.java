@@ -12,6 +12,7 @@ import coop.tidewater.lab.liar.Tricks;
 import coop.tidewater.lab.liar.Twist;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -88,9 +89,36 @@ class LiarsTest {
     @Test
     void aForkBombIsTakenOnlyAsFarAsItsFrontAnswersForIt() {
         int healthy = kept(new Script(7).run(14)).maxEventsHeld();
-        Result result = among7(SimFault.Lie.of(new Fault.ForkBomb(), GANG));
+        var unadmitted = new HashSet<EventRef>();
+        var admitted = new HashSet<EventRef>();
+        var listener = new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (message instanceof CompactEvent event && event.ref().creator() == GANG.getLast()) {
+                    unadmitted.add(event.ref());
+                }
+                replica.pass(peer, message);
+            }
+
+            @Override
+            public void logged(Event event) {
+                admitted.add(event.ref());
+            }
+        };
+        Result result = kept(new Script(7)
+                .withoutSuspension()
+                .during(4, 14, SimFault.Lie.of(new Fault.ForkBomb(), GANG))
+                .during(4, 14, new Wiretap(0, _ -> listener))
+                .run(14));
+        unadmitted.removeAll(admitted);
 
         assertThat(result.counts().of(Mark.FORKERS_FOUND)).isPositive();
+        assertThat(result.counts().of(Mark.EVENTS_OVER_LIMIT))
+                .as("events that were refused")
+                .isPositive();
+        assertThat(unadmitted)
+                .as("the bomber's events that came, and were kept out of the graph")
+                .isNotEmpty();
         assertThat(result.maxEventsHeld()).isLessThan(2 * healthy);
     }
 

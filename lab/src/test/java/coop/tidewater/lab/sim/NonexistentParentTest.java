@@ -9,6 +9,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
@@ -41,6 +42,11 @@ class NonexistentParentTest {
                 .as("those that had to wait for the nonexistent parent")
                 .containsAll(TRAILERS);
         assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.FORKS_TAKEN_AS_CLAIMED)
+                        + result.counts().of(Mark.FORKS_TAKEN_AS_BACKED)
+                        + result.counts().of(Mark.TIPS_CONFIRMED))
+                .as("events that needed a claim or a poll")
+                .isZero();
     }
 
     private final class Haunting implements SimFault {

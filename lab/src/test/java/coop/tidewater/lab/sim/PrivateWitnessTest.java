@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.List;
@@ -55,6 +56,10 @@ class PrivateWitnessTest {
 
         Result result = script.during(1, SECONDS, secrecy).run(SECONDS);
         assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.FORKS_TAKEN_AS_CLAIMED)
+                        + result.counts().of(Mark.FORKS_TAKEN_AS_BACKED))
+                .as("events that needed a claim or a poll")
+                .isZero();
         assertThat(lastRound).isPositive();
     }
 

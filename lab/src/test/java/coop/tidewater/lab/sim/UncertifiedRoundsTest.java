@@ -11,6 +11,7 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,14 +27,7 @@ class UncertifiedRoundsTest {
         var lie = new SimFault.Lie(List.of(LIAR), liar -> new Shadow(liar, 0, halfOfTheLongestPayload(liar)));
         Script script = new Script(4).withStandIns().during(4, 94, lie);
         for (int node = 0; node < LIAR; node++) {
-            script.during(4, 94, new Wiretap(node, tapped -> new Middleman() {
-                @Override
-                public void incoming(int peer, Message message, Channel replica) {
-                    if (!(message instanceof Message.Share)) {
-                        replica.pass(peer, message);
-                    }
-                }
-
+            script.during(4, 94, new Wiretap(node, tapped -> new DeafToShares() {
                 @Override
                 public void logged(Event event) {
                     heldBytes.addAndGet(
@@ -46,6 +40,29 @@ class UncertifiedRoundsTest {
 
         assertThat(script.run(6).violations()).isEmpty();
         assertThat(heldBytes.get() >> 20).as("megabytes in a minute and a half").isBetween(1L, 90L);
+    }
+
+    /** At a steady crawl, the graph would grow for as long as the certificates stay away. */
+    @Test
+    void ownEventsComeEverMoreSlowly() {
+        Script script = new Script(4).asAmong300().withStandIns();
+        for (int node = 0; node < 4; node++) {
+            script.during(4, 2_001, new Wiretap(node, _ -> new DeafToShares()));
+        }
+        var rounds = new ArrayList<Long>();
+
+        assertThat(script.run(2, second -> rounds.add(second.round())).violations())
+                .isEmpty();
+        assertThat(rounds.get(2_000) - rounds.get(1_800)).isBetween(1L, (rounds.get(400) - rounds.get(200)) / 2);
+    }
+
+    private static class DeafToShares implements Middleman {
+        @Override
+        public void incoming(int peer, Message message, Channel replica) {
+            if (!(message instanceof Message.Share)) {
+                replica.pass(peer, message);
+            }
+        }
     }
 
     /** Proofs for another epoch, which the ledger ignores. */
