@@ -21,9 +21,16 @@ Accounts come first because their numbers are the ones that people keep, and pay
 | A restart retires every account's numbers | The ledger could no longer say which were used, so no outbox could prove that a payment was lost, and safe to repeat |
 | A restart sets the ledger's time ahead of all expiries | Every client would doubt its clock for twenty minutes, and actions without an expiry would stay valid |
 
-**Still open.** The numbers of spaces, posts and polls, and of accounts beyond that thousand, are given out again. So are all, by two rescues from one backup. Whoever holds the bytes of a lost action can send them until it expires, and they
-are the very bytes that its signer might sign anew for the new thing, so no rule can refuse only the one. `RenumberedTest.norIfMoreWere` is expected to fail.
+**One rule for every number,** also from version 3: for an action that may have been signed before a rescue, nothing exists that was made after it. That covers accounts beyond the thousand, spaces, posts, rolls, polls and records' versions, and several rescues in a row.
+The libraries' actions live for under 21 minutes, so the ledger goes by the expiry. A library that has seen the restart gives its actions just over 21 minutes, and so never waits. The refusals are the old ones, such as "no such post", so no action or verdict has a new form.
+The counts lie in the owners' trees, since a new table would have kept the last release from opening the store. The rule does not replace the retired accounts, which also stop a *new* payment from an old sheet.
 
-**Tests.** `RenumberedTest.theLostPaymentDoesNotPayHim`, which was expected to fail until then, and `web/browser/rescue.test.ts`, "an outbox sends a lost action again only if all that it names is older than the rescue", on real nodes.
+**What is left.**
 
-**Cost.** Each rescue adds 1,000 records for ever, whose cards a mirror reads at its start. In a busy network the bound soon proves little beyond the founding accounts, so members repeat more of their lost actions by hand. Nearly all have expired by then anyway.
+- An action with no expiry or a distant one. No library signs one that names a number, unless asked to. It is the very bytes that a program of version 2 would sign after the rescue for the new thing, so no rule can refuse only the one. `RenumberedTest.norIfMoreWere` is expected to fail.
+- A new action with a number that was written down before the rescue. It too is the very bytes of one that means the new thing.
+- A second rescue that is over within 93 s of the signing of such a longer-lived action, or a signer's clock that is fast by more than the rescue took and, before a first rescue, ten minutes. The outbox still withholds those.
+
+**Tests.** `RenumberedTest.theLostPaymentDoesNotPayHim`, `anActionThatWasSignedBeforeTheRescue…` and `norAfterASecondRescue`, each seen to fail. On real nodes, `web/browser/rescue.test.ts` has the outbox withhold the lost actions, and then sends their bytes all the same.
+
+**Cost.** For up to 16 minutes after a rescue, older and offline signers cannot name what is new. Each rescue adds 1,000 records for ever, whose cards a mirror reads at its start. In a busy network the bound soon proves little beyond the founding accounts, so members repeat more of their lost actions by hand. Nearly all have expired by then anyway.

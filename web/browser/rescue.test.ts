@@ -115,6 +115,13 @@ test("an outbox sends a lost action again only if all that it names is older tha
   await earlier.client.submit(await earlier.signAs(100n, { kind: "transfer", recipient: 2n, amount: 1n }));
   const before = new Outbox(earlier, store);
   for (const operation of lost) await before.act(operation);
+  // That number lies beyond those that the restart retires, so it will be erin's.
+  const toErin = await earlier.sign({
+    kind: "transfer",
+    recipient: newcomer + 1000n,
+    amount: 9n,
+    reference: undefined,
+  });
 
   await network.skipDays(0, () => rescueFrom(backup, network));
   expect(await make("erin")).toBe(newcomer + 1000n);
@@ -123,6 +130,17 @@ test("an outbox sends a lost action again only if all that it names is older tha
   const errands = await new Outbox(bob, store).resumeGivenUp();
 
   expect(errands.map(({ fate }) => fate.kind)).toEqual(["withheld", "withheld", "withheld", "receipted"]);
+  // Whoever has their bytes can send them all the same.
+  const verdicts = [];
+  for (const action of [toErin, ...errands.slice(0, 3).map((errand) => errand.action)]) {
+    verdicts.push((await bob.client.submit(action)).inclusion.outcome.verdict);
+  }
+  expect(verdicts).toEqual(["no such account", "account closed", "no such post", "no such poll"]);
   expect(await network.commons("balance", "erin")).toContain("has 0 credits");
   expect(await network.commons("space", "read", "0")).toContain("Welcome, erin");
+
+  const later = network.member("bob");
+  await later.act(toErin.operation);
+  await network.commons("pay", "erin", "1", "--as", "alice");
+  await expect.poll(() => network.commons("balance", "erin")).toContain("has 10 credits");
 });

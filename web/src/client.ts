@@ -38,6 +38,9 @@ export interface ClientOptions {
   readonly leastPatienceMillis?: number;
 }
 
+/** PROTOCOL.md, section 3. The spread is short, so that such an action counts as old after the next rescue. */
+const AFTER_A_RESCUE = { blocks: 1n << 18n, life: 21n * 60_000n, spread: 60_000n };
+
 /** Submits and reads through any node that answers, and returns only what it has verified (PROTOCOL.md, section 8). */
 export class Client {
   readonly verifier: Verifier;
@@ -45,6 +48,7 @@ export class Client {
   readonly #keys = new ReadingKeys();
   #seen: Seen;
   #newestBlockTime = 0n;
+  #newestBlockHeight = 0n;
 
   constructor({ network, nodes, position = 0n, leastPatienceMillis = LEAST_PATIENCE_MILLIS }: ClientOptions) {
     this.verifier = Verifier.of(network);
@@ -251,10 +255,14 @@ export class Client {
    * An expiry that is at least that far off, whether our clock is wrong or the ledger's. It also makes an action's bytes
    * new, whatever a node has shown us, so it takes some of our clock even when block time is ahead and may stand still.
    * It ends in a mark, or two equal payments that got one number at one moment would be one, with a receipt for each.
+   * Soon after a rescue it is later than any from before, which lets the action name what was made since.
    */
   expiryAfter(lifeMillis: number): bigint {
-    const [own, life] = [BigInt(Date.now()), whole(lifeMillis, "lifeMillis")];
-    const least = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % life));
+    const [own, asked] = [BigInt(Date.now()), whole(lifeMillis, "lifeMillis")];
+    const restart = (this.verifier.version ?? 0n) >= 3n && this.lastRestart();
+    const isSoon = restart && this.#newestBlockHeight - restart.height < AFTER_A_RESCUE.blocks;
+    const { life, spread } = isSoon && asked < AFTER_A_RESCUE.life ? AFTER_A_RESCUE : { life: asked, spread: asked };
+    const least = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % spread));
     const expiry = (least / MARKS + 1n) * MARKS + (nextMark++ % MARKS);
     return expiry < LATEST_TIME ? expiry : LATEST_TIME;
   }
@@ -295,7 +303,7 @@ export class Client {
       "position",
       "it knows nothing of a rescue that was seen before",
     );
-    if (time > this.#newestBlockTime) this.#newestBlockTime = time;
+    if (time >= this.#newestBlockTime) [this.#newestBlockTime, this.#newestBlockHeight] = [time, header.height];
     const marks = [{ branch: this.verifier.branch, position, time }];
     this.#seen = joined(this.#seen, { promised: 0n, marks }, this.verifier);
   }

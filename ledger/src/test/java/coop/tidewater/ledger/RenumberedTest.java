@@ -7,14 +7,27 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.poll.Question;
+import coop.tidewater.protocol.records.RecordWrite;
+import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.state.Restart;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue gives up a newcomer's enrolment and a payment to her, and another newcomer is enrolled. */
 class RenumberedTest {
+    private static final long MINUTE_MILLIS = 60_000;
+
     private final Town town = new Town();
+
+    /** As late as a library makes it. */
+    private final long oldExpiryMillis = town.nowMillis() + 20 * MINUTE_MILLIS + 33_000;
 
     @Test
     void theLostPaymentDoesNotPayHim() {
@@ -28,10 +41,108 @@ class RenumberedTest {
 
     @Test
     @ExpectedToFail(
-            value = "bug-operate2-1: a restart retires only so many numbers",
+            value = "bug-operate2-1: without an expiry, nothing shows that it is old",
             withExceptions = AssertionError.class)
     void norIfMoreWere() {
         assertThat(hisBalanceAfterLosing(LostNumbers.ACCOUNTS + 1)).isZero();
+    }
+
+    @Test
+    void anActionThatWasSignedBeforeTheRescueNamesNothingThatWasMadeAfterIt() {
+        Ledger ledger = rescued();
+        town.pass(MINUTE_MILLIS);
+
+        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
+    }
+
+    @Test
+    void norAfterASecondRescue() {
+        Ledger ledger = rescued();
+        town.pass(MINUTE_MILLIS);
+        List<Operation> between = onNewThings("erin", ledger);
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+        town.pass(MINUTE_MILLIS);
+        List<Operation> after = onNewThings("fred", ledger);
+
+        assertOnlyNewActionsCanDo(between, ledger);
+        assertOnlyNewActionsCanDo(after, ledger);
+    }
+
+    @Test
+    void itStillNamesWhatIsOlder() {
+        Ledger ledger = town.open();
+        List<Operation> before = onNewThings("dana", ledger);
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+        town.pass(MINUTE_MILLIS);
+        onNewThings("erin", ledger);
+
+        assertThat(verdictsOn(before, oldExpiryMillis, ledger)).containsOnly(Verdict.DONE);
+    }
+
+    @Test
+    void aProgramThatKnowsOfNoRescueNamesNewThingsOnceTheOldActionsHaveExpired() {
+        Ledger ledger = rescued();
+        town.pass(MINUTE_MILLIS);
+        List<Operation> operations = onNewThings("erin", ledger);
+        town.pass(17 * MINUTE_MILLIS);
+
+        assertThat(verdictsOn(operations, town.nowMillis() + 5 * MINUTE_MILLIS, ledger))
+                .containsOnly(Verdict.DONE);
+    }
+
+    private void assertOnlyNewActionsCanDo(List<Operation> operations, Ledger ledger) {
+        assertThat(verdictsOn(operations, oldExpiryMillis, ledger))
+                .containsExactly(
+                        Verdict.NO_SUCH_ACCOUNT,
+                        Verdict.NO_SUCH_ACCOUNT,
+                        Verdict.NO_SUCH_SPACE,
+                        Verdict.NO_SUCH_POST,
+                        Verdict.NO_SUCH_POLL,
+                        Verdict.VERSION_DIFFERS);
+        assertThat(verdictsOn(operations, town.nowMillis() + Restart.LONGEST_LIFE.toMillis() + 1, ledger))
+                .containsOnly(Verdict.DONE);
+    }
+
+    /** Makes one of each thing that has a number, and gives what member 1 could do to them. */
+    private List<Operation> onNewThings(String name, Ledger ledger) {
+        ToLongFunction<Operation> make =
+                operation -> town.perform(ledger, 1, operation).created().orElseThrow();
+        long account = enrol(name, ledger);
+        long space = make.applyAsLong(new Operation.CreateSpace(name, true));
+        long post = make.applyAsLong(Operation.Publish.of(Town.COMMONS, new byte[1]));
+        long roll = make.applyAsLong(rollOf(1));
+        long poll = make.applyAsLong(new Operation.OpenPoll(
+                Town.COMMONS, roll, Question.OF_ELECTION, 1, town.nowMillis() + 60 * MINUTE_MILLIS));
+        long version = make.applyAsLong(
+                writing(new RecordWrite.Put(name, SpaceRecord.ABSENT, new SpaceRecord.Content(new byte[1], 0, false))));
+        return List.of(
+                new Operation.Transfer(account, 20),
+                rollOf(account),
+                Operation.Publish.of(space, new byte[1]),
+                new Operation.Erase(post, Optional.empty()),
+                new Operation.CastBallot(Town.COMMONS, poll, roll, List.of(0)),
+                writing(new RecordWrite.Delete(name, version)));
+    }
+
+    private static Operation rollOf(long account) {
+        return new Operation.DrawRoll(Town.COMMONS, OptionalLong.empty(), List.of(account), true);
+    }
+
+    private static Operation writing(RecordWrite write) {
+        return new WriteRecords(Town.COMMONS, List.of(write), Optional.empty(), OptionalLong.empty());
+    }
+
+    private List<Verdict> verdictsOn(List<Operation> operations, long expiryMillis, Ledger ledger) {
+        return operations.stream()
+                .map(operation -> Action.sign(
+                        ledger.lineage().genesis().hash(),
+                        1,
+                        Town.keyOf(1),
+                        town.nextNumber(1),
+                        expiryMillis,
+                        operation))
+                .map(action -> town.order(ledger, action).outcome(0).verdict())
+                .toList();
     }
 
     @Test

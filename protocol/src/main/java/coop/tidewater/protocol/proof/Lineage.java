@@ -7,6 +7,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.state.Restart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -166,6 +167,14 @@ public final class Lineage {
     /** The first epoch since the last restart, or since the genesis. Within one branch nothing is ever given up. */
     public EpochId branch() {
         return newest().branch();
+    }
+
+    /** Whether the blocks after that one may still hold actions to a {@link Restart}. */
+    public boolean isSoonAfterARestart(BlockHeader block) {
+        return endOf(branch().number() - 1)
+                .filter(restart -> restart.next().version() >= Version.THIRD
+                        && block.height() - restart.lastBlock().header().height() < Restart.BLOCKS)
+                .isPresent();
     }
 
     /** The restarts that have ended that epoch or later ones, the oldest first. */

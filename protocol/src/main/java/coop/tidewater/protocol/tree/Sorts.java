@@ -18,6 +18,7 @@ import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PaidRequests;
+import coop.tidewater.protocol.state.Restart;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
@@ -141,6 +142,13 @@ public final class Sorts {
     /** A co-op's. */
     public static final Sort<Long, Boolean> ACCOUNTS = new Sort<>(24, Owner.Kind.COOP, Format.NUMBER, Format.NOTHING);
 
+    /** By height, in the tree of co-op 0. */
+    public static final Sort<Long, Restart> RESTARTS = byNumber(96, Owner.Kind.COOP, Restart::decode, Restart::encode);
+
+    /** By a restart's height, if the space has numbered anything soon after that. */
+    public static final Sort<Long, Restart.InSpace> AT_RESTARTS =
+            byNumber(97, Owner.Kind.SPACE, Restart.InSpace::decode, Restart.InSpace::encode);
+
     private static final List<Sort<?, ?>> ALL = List.of(
             MORE_ROLES,
             TENANTS,
@@ -172,6 +180,8 @@ public final class Sorts {
             CONSTITUTION,
             LAST_VERSION,
             RECORDS,
+            RESTARTS,
+            AT_RESTARTS,
             ACCOUNTS);
 
     private Sorts() {}
