@@ -6,14 +6,14 @@ Found on real nodes, in [912](912-old-signatures-on-real-nodes.md).
 
 **Cause.** Version 1's certificates name only an epoch's number, and a rescue could begin that epoch a second time.
 
-**Fix.** We had thought that only the chain of hashes up to the move tells the two apart. One link of it is enough. The true epoch's first block names the restart's hash, and was made after the rescue, so every
-abandoned block is older. Before either library believes a block of such an epoch, it has the same node show that first block (request 24), and refuses what is older. A later epoch of version 1 has no block that is
-older than its own beginning, which the lineage shows by itself.
+**The first fix** had the node show the first block after the restart, and refused what was older. It failed if two rescues began at one block, if the abandoned clocks ran ahead, or after any vote to release history.
 
-Older nodes do not know the question, so clients ask it only once the network is in version 3. If a vote has let the first block go, the node proves that, and the client goes by the certificate: the true receipts
-must not be lost. [known-6](known-6-abandoned-blocks-of-version-1.md) has what is left.
+**Fix.** We had thought that the state would need a new root over version 1's true blocks. It has one already: the seats seal all history in periods of at most 1,024 blocks, and a period's headers are a section of their own.
+Before either library believes a block that lies between such a rescue and the move, it has the same node prove that section from the state (request 24), and looks for the header in it. No rule of the ledger and no stored form has changed.
 
-**Tests.** `AbandonedEpochTest`, `web/test/abandoned-epoch.test.ts`, and `Version1NetworksTest.aNodeShowsAnyoneTheFirstBlockAfterARescueUnderVersion1`. The first replaces an expected failure in `AmbiguousBlocksTest`,
-which asked of the lineage alone what it cannot know. The case of the vote has no test.
+A client remembers only which headers are true. A liar who sends part of a section, or its shards in another order, can therefore make no true block look false. Older nodes do not know the question, so clients ask it only once the network is in version 3.
+[known-6](known-6-abandoned-blocks-of-version-1.md) has what is left.
 
-**Cost.** Two more round trips, once for each client that looks into such an epoch.
+**Tests.** `AbandonedEpochTest`, `web/test/abandoned-epoch.test.ts`, and on real nodes `Version1NetworksTest.aNodeShowsAnyoneTheSealedHeadersAfterARescueUnderVersion1`. `norIsOneThatFollowedTheSameRestart` was expected to fail until then.
+
+**Cost,** only in a network that had such a rescue. A client fetches about 200 kB for each period that it looks into, and believes none of its blocks until it is sealed. The answer shows anybody the sizes of that period's blocks and bundles of posts, and which posts are erased.

@@ -1,16 +1,12 @@
 # known-6: some blocks that a rescue under version 1 abandoned still verify
 
-Open. It is what [k-16](bug-k-16-abandoned-blocks-of-version-1.md) has left.
+It is what [k-16](bug-k-16-abandoned-blocks-of-version-1.md) has left. A faulty node can give a verified receipt of a payment that such a rescue gave up, together with the end of an epoch, in these cases:
 
-**How it shows.** A faulty node gives a verified receipt of a payment that a rescue under version 1 gave up, together with the end of an epoch. It takes one of these:
+| Case | Why it stays |
+|---|---|
+| Blocks of that period were lost before the seats could seal it | Only the chain of hashes to the epoch's end tells a true block from an abandoned one. With a link gone, either may be the true one, and all that anybody still holds is the same. To refuse both would lose true receipts |
+| The client has not seen version 3, or checks a file offline | All that it has seen, it would also see in a network that had gone on in the abandoned epoch, or whose nodes cannot answer |
 
-- Two rescues started from the very same block. Version 1's restart holds nothing of its own, so both epochs' first blocks name it.
-- The abandoned epoch's clocks ran ahead by more than the rescue took.
-- A vote has let the first block after the restart go, or the client has not yet seen the network in version 3.
+By reading, a seat that imports such a block from an archive for its shards goes by the certificate. The seal is wrong only if a supermajority reads the same abandoned blocks.
 
-By reading, a seat that borrows or imports such a block for its shards also goes by the certificate.
-
-**What could mend it.** Only the chain of hashes from the block to its epoch's end. A client would have to fetch every header between, or the state would need a root over them, which nodes that lack old blocks could
-not compute.
-
-**Test.** `AbandonedEpochTest.norIsOneThatFollowedTheSameRestart`, expected to fail.
+**Test.** `AbandonedEpochTest.butNoAbandonedOneIsThen`, expected to fail.

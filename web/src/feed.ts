@@ -191,8 +191,7 @@ class Events {
   async #begin(block: CertifiedHeader): Promise<void> {
     this.#block = block;
     if (block.header.epoch >= this.client.verifier.knownRosters) await this.learnEpochs();
-    if (this.client.verifier.needsFirstOfEpoch(block.header))
-      await this.link.tellFirstOfEpoch(block.header.epoch, this.signal);
+    await this.link.settle(block.header, this.signal);
   }
 
   /** Any read brings them along. */

@@ -18,7 +18,7 @@ export const Request = union({
   accountSince: [21, { account: varint, time: varint }],
   entryAt: [22, { position: varint }],
   entryOf: [23, { signer: varint, number: varint }],
-  firstOfEpoch: [24, { epoch: varint }],
+  headersAround: [24, { height: varint }],
 });
 export type Request = Decoded<typeof Request>;
 

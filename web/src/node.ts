@@ -1,5 +1,5 @@
 import { Action } from "./actions.ts";
-import { type Anchor, applyEdit, blockHash } from "./blocks.ts";
+import { type Anchor, applyEdit, blockHash, type Header } from "./blocks.ts";
 import type { Try } from "./failover.ts";
 import { encodeBatch, Frame, type Reply, type Request } from "./frames.ts";
 import { queries } from "./queries.ts";
@@ -54,17 +54,16 @@ export class NodeLink {
       needsPass: areReads(requests),
       provedTime: () => this.#provedTime(attempt.signal),
     });
-    for (const { anchor } of claims) {
-      if (anchor && this.verifier.needsFirstOfEpoch(anchor.header))
-        await this.tellFirstOfEpoch(anchor.header.epoch, attempt.signal);
-    }
+    for (const { anchor } of claims) if (anchor) await this.settle(anchor.header, attempt.signal);
     return claims;
   }
 
-  async tellFirstOfEpoch(epoch: bigint, signal: AbortSignal): Promise<void> {
-    const [claim] = await this.#exchange([{ kind: "firstOfEpoch", epoch }], { signal, onTaken() {} });
-    prove(claim?.anchor, "reply", "a reply names no block");
-    this.verifier.learnFirstOfEpoch(epoch, claim.anchor, claim.reply.kind === "value" ? claim.reply.proof : undefined);
+  /** If a rescue under version 1 may have abandoned that block, it throws unless this node shows that none has. */
+  async settle(block: Header, signal: AbortSignal): Promise<void> {
+    if (!this.verifier.isInDoubt(block)) return;
+    const [claim] = await this.#exchange([{ kind: "headersAround", height: block.height }], { signal, onTaken() {} });
+    prove(claim?.anchor && claim.reply.kind === "value", "reply", "the reply does not answer the question");
+    this.verifier.settle(block, claim.reply.proof, claim.anchor);
   }
 
   async #provedTime(signal: AbortSignal): Promise<bigint> {

@@ -21,8 +21,9 @@ import {
 } from "./blocks.ts";
 import { BlockKeys, hash, included, type Ordinates } from "./crypto.ts";
 import { opens } from "./opening.ts";
-import { openProof, type Query, queries, type Reading, type StateProof } from "./queries.ts";
+import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
 import { type AnyEntry, isRestart, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
+import { SettledHeaders } from "./sealed-headers.ts";
 import { Unit } from "./unit.ts";
 import { prove, Unproved } from "./unproved.ts";
 import { concat, decode, equal, fromHex, Reader, toHex } from "./wire.ts";
@@ -58,8 +59,7 @@ export class Verifier {
   /** These two hold hashes, in hexadecimal. */
   readonly #trustedRestarts = new Set<string>();
   readonly #leftBranches = new Set<string>();
-  /** By the hash of a restart under version 1, the time of the block after it. */
-  readonly #resumed = new Map<string, bigint>();
+  readonly #settled = new SettledHeaders();
 
   constructor(readonly network: Uint8Array) {}
 
@@ -252,7 +252,7 @@ export class Verifier {
       end &&
       (end.height === header.height || header.nextRoster) &&
       !equal(blockHash(this.network, header), blockHash(this.network, end));
-    const isAbandoned = start && roster.version === 1n && header.time < this.#earliestTimeOf(header, start);
+    const isAbandoned = start && roster.version === 1n && header.time < start.time;
     prove(!isGivenUp && !isAbandoned, "roster", "a rescue has put another block in its place");
     if (certified === this.#lastChecked) return;
     const name = toHex(CertifiedHeader.encode(certified));
@@ -281,42 +281,27 @@ export class Verifier {
     this.hasRunUntil(header.time);
   }
 
-  /**
-   * Version 1's certificates hold for an epoch that a rescue abandoned and began again. Its blocks are all older than the first one after
-   * the restart, so that must be known first. Nodes give it since version 3.
-   */
-  needsFirstOfEpoch({ epoch, nextRoster }: Header): boolean {
-    if (this.#genesis?.roster.version !== 1n || nextRoster || epoch === 0n || epoch >= this.#changes.length)
-      return false;
-    const start = this.#endOf(Number(epoch) - 1) as Header;
+  /** Whether that block is yet to be settled, since a rescue under version 1 may have abandoned it. Nodes do that since version 3. */
+  isInDoubt(header: Header): boolean {
+    const { epoch, nextRoster } = header;
+    if (this.#genesis?.roster.version !== 1n || nextRoster || epoch >= this.#changes.length) return false;
     return (
       this.roster(epoch).version === 1n &&
       (this.version as bigint) >= 3n &&
-      isRestart(start) &&
-      !this.#resumed.has(toHex(blockHash(this.network, start)))
+      this.restartsFrom(0n).some((restart) => restart.epoch < epoch) &&
+      !this.#settled.has(header)
     );
   }
 
-  /** Takes that block, or a proof that a vote has let it go. The later ones must not become unprovable by that. */
-  learnFirstOfEpoch(epoch: bigint, { header, certificate }: Anchor, proof?: StateProof): void {
-    prove(certificate, "signers", "no node signed it");
+  /** Takes a node's answer on the headers around that block, and throws if the doubt remains. */
+  settle(block: Header, proof: StateProof, { header, certificate }: Anchor): void {
+    prove(
+      certificate && this.roster(header.epoch).version > 1n,
+      "signers",
+      "it vouches for one doubtful block with another",
+    );
     this.checkHeader({ header, certificate });
-    const restart = this.#endOf(Number(epoch) - 1) as Header;
-    const name = toHex(blockHash(this.network, restart));
-    const isFirst = toHex(header.previous) === name;
-    const governance =
-      proof && this.roster(header.epoch).version > 1n
-        ? openProof(queries.governance(), proof, { header, certificate }).value
-        : undefined;
-    const isWaived = governance && governance.archives.waived.height > restart.height;
-    prove(isFirst || isWaived, "reply", "it does not show when the network went on after its rescue");
-    const known = this.#resumed.get(name) ?? 0n;
-    this.#resumed.set(name, isFirst && header.time > known ? header.time : known);
-  }
-
-  #earliestTimeOf(header: Header, start: Header): bigint {
-    if (header.nextRoster || this.#resumed.size === 0) return start.time;
-    return this.#resumed.get(toHex(blockHash(this.network, start))) || start.time;
+    this.#settled.settle(block, proof, header, this.#newestBlockTime);
   }
 
   checkReceipt(action: Action, receipt: Receipt): void {

@@ -6,12 +6,14 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 import { Outcome } from "../src/actions.ts";
-import { blockHash, type EpochChange, type Header, rosterHash } from "../src/blocks.ts";
+import { blockHash, type EpochChange, type Header, idAfterVersion1, rosterHash } from "../src/blocks.ts";
 import { hash } from "../src/crypto.ts";
 import { Frame, TaggedRequest } from "../src/frames.ts";
 import { Client, toHex } from "../src/index.ts";
+import { stateRoot } from "../src/queries.ts";
 import { Ruling } from "../src/receipts.ts";
-import { concat, decode } from "../src/wire.ts";
+import { Outline, Period, SealedHeaders, StartOfContents } from "../src/sealed-headers.ts";
+import { concat, type Decoded, decode } from "../src/wire.ts";
 import { editOf, Federation, rosterOf, TIME, tree, upTo } from "./federation.ts";
 
 const DONE = { verdict: "done", created: undefined } as const;
@@ -30,19 +32,52 @@ const changes: EpochChange[] = [
   { last: coops.certify(restart), next: rescued },
   { last: ofEpoch1({ height: 20n, time: RESUMED, nextRoster: rosterHash(moved) }), next: moved },
 ];
-const FIRST = { height: 6n, time: RESUMED, previous: blockHash(coops.network, restart) };
+const TRUE = ofEpoch1({ height: 6n, time: RESUMED, previous: blockHash(coops.network, restart) }).header;
+const ABANDONED = { ...TRUE, eventsHash: hash() };
+const SPAN = {
+  after: { height: 5n, pages: 0n },
+  through: { height: 6n, pages: 0n },
+  linesAfter: 0n,
+  linesThrough: 0n,
+  mark: new Uint8Array(8),
+};
 
-async function receiptAt(time: bigint, shownAsFirst: Partial<Header>, patienceMillis: number) {
+/** As one seat would code a period of that one block. */
+function coded(header: Header) {
+  const cells = new Uint8Array(4096);
+  cells.set(Outline.encode({ header, roots: [] }));
+  const posts = { length: 0n, roots: [], index: new Uint8Array() };
+  const outlines = { ...posts, roots: [tree([cells]).root] };
+  const contents = StartOfContents.encode({ epoch: 2n, seats: [], period: 0n, span: SPAN, posts, outlines });
+  return { period: 0n, contents, stripes: [[{ cells, path: [] }]] };
+}
+
+const UNSEALED = { span: SPAN, seal: undefined, open: undefined, due: 0n, failures: 0n };
+const claim = { digest: hash(coded(TRUE).contents), shards: 1n, position: 0n, lostTexts: [], isFinal: false };
+const SEALED: Decoded<typeof Period> = {
+  ...UNSEALED,
+  seal: { claim, epoch: 2n, height: 21n, holders: [], doubters: [] },
+};
+
+async function receiptIn(header: Header, shown = coded(TRUE), period = SEALED, patienceMillis = 0) {
+  const record = Period.encode(period);
+  const summary = { ...coops.proof([]).summary, later: [{ count: 1n, root: tree([record]).root }] };
+  const proof = { summary, leaves: [{ record, path: [] }], body: SealedHeaders.encode(shown) };
+  const now = { ...TRUE, epoch: 2n, height: 30n, stateRoot: stateRoot(summary) };
+  const id = changes.reduce(
+    (before, { last }) => idAfterVersion1(before, blockHash(coops.network, last.header)),
+    coops.network,
+  );
   const server = createServer(async (asked, response) => {
-    const isOfFirst = decode(TaggedRequest, concat(...(await asked.toArray()))).request.kind === "firstOfEpoch";
+    const isOfHeaders = decode(TaggedRequest, concat(...(await asked.toArray()))).request.kind === "headersAround";
     const epochs: Frame[] = [
       { kind: "genesis", genesis: coops.genesis },
       ...changes.map((change) => ({ kind: "nextEpoch" as const, edit: editOf(coops.roster, change) })),
     ];
     const frames: Frame[] = [
       ...(asked.url?.includes("rosters=0") ? epochs : []),
-      { kind: "at", anchor: ofEpoch1(isOfFirst ? shownAsFirst : { height: 9n, time }) },
-      { kind: "reply", tag: 0n, reply: isOfFirst ? { kind: "earlier" } : { kind: "receipt", inclusion } },
+      { kind: "at", anchor: isOfHeaders ? coops.certify(now, moved, undefined, undefined, id) : ofEpoch1(header) },
+      { kind: "reply", tag: 0n, reply: isOfHeaders ? { kind: "value", proof } : { kind: "receipt", inclusion } },
     ];
     response.end(concat(...frames.map(Frame.encode)));
   })
@@ -55,13 +90,23 @@ async function receiptAt(time: bigint, shownAsFirst: Partial<Header>, patienceMi
   return client.submit(payment, { patienceMillis });
 }
 
-const isRefused = (shownAsFirst: Partial<Header>, why: RegExp) =>
-  assert.rejects(receiptAt(TIME + 200n, shownAsFirst, 0), (error: { last: Error }) => why.test(error.last.message));
+const isRefused = (receipt: Promise<unknown>, why: RegExp) =>
+  assert.rejects(receipt, (error: { last: Error }) => why.test(error.last.message));
 
-test("an abandoned receipt is not believed", () => isRefused(FIRST, /another block in its place/));
+test("an abandoned receipt is not believed", () =>
+  isRefused(receiptIn({ ...ABANDONED, time: TIME + 200n }), /not among/));
 
-test("nor beside the abandoned epoch's first block", () => isRefused({ height: 6n, time: TIME }, /does not show when/));
+test("nor is one that followed the same restart, at the same time", () => isRefused(receiptIn(ABANDONED), /not among/));
 
-test("a true one is", async () => {
-  assert.equal((await receiptAt(RESUMED, FIRST, 30_000)).block.header.time, RESUMED);
+test("nor beside headers that were not sealed", async () => {
+  await isRefused(receiptIn(ABANDONED, coded(ABANDONED)), /contents are not/);
+  await isRefused(receiptIn(ABANDONED, { ...coded(ABANDONED), contents: coded(TRUE).contents }), /shard is not/);
+});
+
+test("nor with a state from before the seal", () => isRefused(receiptIn(ABANDONED, undefined, UNSEALED), /not among/));
+
+test("a true one is, also if the seats have failed to seal it", async () => {
+  for (const period of [SEALED, { ...UNSEALED, failures: 1n }]) {
+    assert.equal((await receiptIn(TRUE, undefined, period, 30_000)).block.header.time, RESUMED);
+  }
 });

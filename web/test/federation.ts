@@ -229,11 +229,12 @@ export class Federation {
     roster = this.roster,
     indices = upTo(roster.seats.length).slice(-supermajority(roster.seats.length)),
     start: Header | undefined = roster.epoch > 0n ? this.#endBefore(roster) : undefined,
+    id?: Uint8Array,
   ): CertifiedHeader {
     const secret = indices.reduce((sum, index) => fields.Fr.add(sum, secretOf(roster.seats[index]?.id ?? 0n)), 0n);
     const end = start ? blockHash(this.network, start) : this.network;
     const epochId = start && this.roster.version === 1n ? idAfterVersion1(this.network, end) : end;
-    const message = shareMessage(roster, epochId, blockHash(this.network, header));
+    const message = shareMessage(roster, id ?? epochId, blockHash(this.network, header));
     const signature = shortSignatures.hash(message, BLS_CIPHERSUITE).multiply(secret).toBytes();
     const bytesOfBits = upTo((Math.max(...indices) >> 3) + 1);
     const signers = bytesOfBits.map((at) =>

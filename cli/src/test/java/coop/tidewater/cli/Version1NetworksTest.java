@@ -27,9 +27,13 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.Period;
+import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -45,7 +49,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -111,28 +114,36 @@ class Version1NetworksTest {
     }
 
     @Test
-    void aNodeShowsAnyoneTheFirstBlockAfterARescueUnderVersion1() throws Exception {
+    void aNodeShowsAnyoneTheSealedHeadersAfterARescueUnderVersion1() throws Exception {
         resume(Moment.RESCUED);
         BlockHeader restart =
                 client.verifier().lineage().orElseThrow().restartsFrom(0).getFirst();
         var question = new Encoder();
-        new Request.Tagged(0, new Request.FirstOfEpoch(restart.nextEpoch()), Optional.empty()).encode(question);
+        new Request.Tagged(0, new Request.HeadersAround(restart.height() + 1), Optional.empty()).encode(question);
         HttpRequest request = HttpRequest.newBuilder(
                         client.nodes().getFirst().endpoint().uri("/v1/batch?rosters=0"))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(question.toBytes()))
                 .build();
 
-        Anchor shown = null;
+        Answer answer = null;
         try (var http = HttpClient.newHttpClient()) {
-            var frames = new Decoder(
-                    http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
-            while (frames.remaining() > 0) {
-                shown = Frame.decode(frames, shown) instanceof Frame.At(Anchor block) ? block : shown;
+            for (; answer == null; Thread.sleep(200)) {
+                var frames = new Decoder(http.send(request, HttpResponse.BodyHandlers.ofByteArray())
+                        .body());
+                for (Anchor shown = null; frames.remaining() > 0; ) {
+                    switch (Frame.decode(frames, shown)) {
+                        case Frame.At(Anchor block) -> shown = block;
+                        case Frame.Reply(long _, Response.Value value) -> answer = value.answer();
+                        default -> {}
+                    }
+                }
             }
         }
 
-        assertThat(Objects.requireNonNull(shown).header().previous())
-                .isEqualTo(restart.hash(old.genesis().hash()));
+        Period period = Decoder.whole(answer.proof().leaves().getFirst().record(), Period::decode);
+        assertThat(Decoder.whole(answer.proof().body(), SealedHeaders::decode).open(period))
+                .extracting(BlockHeader::previous)
+                .contains(restart.hash(old.genesis().hash()));
     }
 
     @Test

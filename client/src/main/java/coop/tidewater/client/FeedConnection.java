@@ -3,6 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -130,9 +131,15 @@ final class FeedConnection implements AutoCloseable {
             Cards.of(client, 0).join(); // Any read brings the new rosters.
         }
         Verifier verifier = client.verifier();
-        verifier.questionOn(block.header())
-                .ifPresent(first -> client.lookUp(first, answer -> verifier.learn(first, answer))
-                        .join());
+        BlockHeader header = block.header();
+        if (verifier.isInDoubt(header)) {
+            try {
+                node.ask(new Request.HeadersAround(header.height()), answer -> verifier.settle(header, answer))
+                        .join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof LedgerException failure ? failure : e;
+            }
+        }
         return verifier.verified(block).isPresent();
     }
 

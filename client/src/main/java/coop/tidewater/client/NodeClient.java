@@ -6,8 +6,8 @@ import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
@@ -43,6 +43,9 @@ public final class NodeClient implements AutoCloseable {
     private final AtomicLong connectionsOpened = new AtomicLong();
     private @Nullable Connection connection;
     private boolean closed;
+
+    /** Doubts are settled in turn, since one long answer settles a thousand blocks. */
+    private CompletableFuture<Boolean> settling = CompletableFuture.completedFuture(true);
 
     NodeClient(
             Endpoint endpoint,
@@ -159,27 +162,39 @@ public final class NodeClient implements AutoCloseable {
     private boolean triesAgain(Call<?> call, Response response) {
         return switch (response) {
             case Problem problem -> triesAnotherPass(call, problem);
-            case Response.Proved proved ->
-                !(call.request() instanceof Request.FirstOfEpoch) && asksFirstAbout(proved.anchor(), call);
+            case Response.Proved proved
+            when verifier.isInDoubt(proved.anchor().header()) ->
+                !(call.request() instanceof Request.HeadersAround)
+                        && settlesFirst(List.of(proved.anchor().header()), call, response);
             case Response.Blocks(List<Block> blocks) ->
-                blocks.stream().anyMatch(block -> asksFirstAbout(Anchor.of(block.certified()), call));
+                settlesFirst(blocks.stream().map(Block::header).toList(), call, response);
             default -> false;
         };
     }
 
-    private boolean asksFirstAbout(Anchor block, Call<?> call) {
-        Optional<Request.FirstOfEpoch> question = verifier.questionOn(block.header());
-        question.ifPresent(first -> ask(first, answer -> verifier.learn(first, answer))
-                .whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        start(call);
-                    } else {
-                        call.fail(new Problem(
-                                Code.OUTCOME_UNKNOWN,
-                                "it does not show that no rescue gave up its block: " + failure.getMessage()));
-                    }
-                }));
-        return question.isPresent();
+    /** If any of the response's blocks is in doubt, it holds the response back until this node has settled them all. */
+    private boolean settlesFirst(List<BlockHeader> blocks, Call<?> call, Response response) {
+        List<BlockHeader> doubtful = blocks.stream().filter(verifier::isInDoubt).toList();
+        if (doubtful.isEmpty()) {
+            return false;
+        }
+        settling = settling.thenCompose(_ -> settle(doubtful.getFirst())).handle((_, failure) -> {
+            if (failure != null) {
+                call.fail(new Problem(
+                        Code.OUTCOME_UNKNOWN,
+                        "it does not show that no rescue gave up its block: " + failure.getMessage()));
+            } else if (!settlesFirst(doubtful.subList(1, doubtful.size()), call, response)) {
+                call.answer(response);
+            }
+            return failure == null;
+        });
+        return true;
+    }
+
+    private CompletableFuture<BlockHeader> settle(BlockHeader block) {
+        return verifier.isInDoubt(block)
+                ? ask(new Request.HeadersAround(block.height()), answer -> verifier.settle(block, answer))
+                : CompletableFuture.completedFuture(block);
     }
 
     private boolean triesAnotherPass(Call<?> call, Problem problem) {

@@ -199,7 +199,7 @@ public final class Verifier {
     public Optional<Anchor> verified(Anchor offered) {
         BlockHeader header = offered.header();
         Belief held = belief;
-        if (held == null || held.lineage.excludes(header) || oldRescues.haveAbandoned(header, held.lineage)) {
+        if (held == null || held.lineage.excludes(header)) {
             return Optional.empty();
         }
         int slot = (int) (header.height() % CACHED_BLOCKS);
@@ -219,19 +219,16 @@ public final class Verifier {
         return verified(Anchor.of(offered)).flatMap(Anchor::certified);
     }
 
-    /** What a node must answer, for {@link #learn(Request.FirstOfEpoch, Response)}, before that block can be judged. */
-    Optional<Request.FirstOfEpoch> questionOn(BlockHeader block) {
+    /** Whether a verified block is yet to be {@linkplain #settle settled}, since a rescue under version 1 may have abandoned it. */
+    boolean isInDoubt(BlockHeader block) {
         Belief held = belief;
-        return held == null ? Optional.empty() : oldRescues.questionOn(block, held.lineage);
+        return held != null && oldRescues.isInDoubt(block, held.lineage);
     }
 
-    boolean isAbandoned(BlockHeader block) {
-        Belief held = belief;
-        return held != null && oldRescues.haveAbandoned(block, held.lineage);
-    }
-
-    long learn(Request.FirstOfEpoch question, Response response) {
-        return oldRescues.learn(question, response, lineage().orElseThrow());
+    /** Takes the answer to {@link Request.HeadersAround} that block, and gives it back unless the doubt remains. */
+    BlockHeader settle(BlockHeader block, Response response) {
+        oldRescues.settle(block, response, lineage().orElseThrow(), newestBlockMillis.get());
+        return block;
     }
 
     /** Whether the known end of its epoch shuts that block out, even if it was believed before. */

@@ -1,65 +1,68 @@
 package coop.tidewater.client;
 
 import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.history.Period;
+import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.proof.UnprovedException;
+import coop.tidewater.protocol.wire.Decoder;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
 
 /**
  * Version 1's certificates name only an epoch's number, so they hold for the blocks of an epoch that a rescue abandoned and began again.
- * Those are all older than the first block after the restart, which names the restart's hash. It is thread-safe.
+ * The seats have since sealed the true ones. It is thread-safe.
  */
 final class Version1Rescues {
-    /** By restart. */
-    private final Map<BlockHeader, Long> resumedMillis = new ConcurrentHashMap<>();
+    private static final int MAX_REMEMBERED_HEADERS = 1 << 14;
 
-    /** What a node must answer before that block is believed. Nodes know the question since version 3. */
-    Optional<Request.FirstOfEpoch> questionOn(BlockHeader block, Lineage lineage) {
-        return lineage.version1RestartBefore(block.epoch())
-                .filter(restart -> lineage.newest().roster().version() >= Version.THIRD
-                        && !block.endsEpoch()
-                        && !resumedMillis.containsKey(restart))
-                .map(_ -> new Request.FirstOfEpoch(block.epoch()));
+    private final SequencedSet<BlockHeader> sealed = new LinkedHashSet<>();
+
+    /** By the first height of each span that the seats could not seal, its last. Their true blocks must not become unprovable by that. */
+    private final NavigableMap<Long, Long> unsealed = new TreeMap<>();
+
+    /** Whether a node must show that block's period before it is believed. Nodes do since version 3. */
+    boolean isInDoubt(BlockHeader block, Lineage lineage) {
+        return lineage.isAmbiguous(block) && lineage.newest().roster().version() >= Version.THIRD && !isSettled(block);
     }
 
-    /** Takes an answer whose block is verified. Gives the time before which the epoch has no block. */
-    long learn(Request.FirstOfEpoch question, Response response, Lineage lineage) {
-        BlockHeader restart = lineage.version1RestartBefore(question.epoch()).orElseThrow();
-        BlockHeader block =
-                Checks.expect(Response.Proved.class, response).anchor().header();
-        boolean isFirst = block.previous().equals(restart.hash(lineage.genesis().hash()));
-        if (!isFirst && !(response instanceof Response.Value(Answer answer) && isWaived(restart, answer, lineage))) {
-            throw LedgerException.forged("it does not show when the network went on after its rescue");
+    private synchronized boolean isSettled(BlockHeader block) {
+        Map.Entry<Long, Long> span = unsealed.floorEntry(block.height());
+        return sealed.contains(block) || (span != null && block.height() <= span.getValue());
+    }
+
+    /**
+     * Takes the answer on that block's period, whose own block is verified, and throws unless it ends the doubt.
+     *
+     * @param newestMillis the time of the newest block that is known
+     */
+    synchronized void settle(BlockHeader block, Response response, Lineage lineage, long newestMillis) {
+        Answer answer = Checks.expect(Response.Value.class, response).answer();
+        BlockHeader asOf = answer.anchor().header();
+        UnprovedException.check(!lineage.isAmbiguous(asOf), "it vouches for one doubtful block with another");
+        SealedHeaders shown = Decoder.whole(answer.proof().body(), SealedHeaders::decode);
+        Period period = new Query.OfPeriod(shown.period())
+                .open(new StateProof(answer.proof().summary(), answer.proof().leaves(), new byte[0]), asOf)
+                .orElseThrow(() -> new UnprovedException("there is no such period"));
+        long after = period.span().after().height();
+        if (shown.period() == 0 && block.height() <= after) {
+            unsealed.put(0L, after);
+        } else if (period.seal().isPresent()) {
+            shown.open(period).forEach(sealed::addLast);
+            while (sealed.size() > MAX_REMEMBERED_HEADERS) {
+                sealed.removeFirst();
+            }
+        } else if (period.failures() > 0 && newestMillis - asOf.timeMillis() <= LedgerClock.MAX_AGE.toMillis()) {
+            unsealed.merge(after + 1, period.span().through().height(), Math::max);
         }
-        return resumedMillis.merge(restart, isFirst ? block.timeMillis() : 0, Math::max);
-    }
-
-    /** A vote has let the first block go. The later ones must not become unprovable by that. */
-    private static boolean isWaived(BlockHeader restart, Answer answer, Lineage lineage) {
-        return lineage.committee(answer.anchor().header().epoch())
-                                .orElseThrow()
-                                .roster()
-                                .version()
-                        > Version.FIRST
-                && answer.open(new Query.OfGovernance())
-                                .orElseThrow()
-                                .archives()
-                                .waived()
-                                .height()
-                        > restart.height();
-    }
-
-    boolean haveAbandoned(BlockHeader block, Lineage lineage) {
-        return !resumedMillis.isEmpty()
-                && lineage.version1RestartBefore(block.epoch())
-                        .filter(restart -> block.timeMillis() < resumedMillis.getOrDefault(restart, 0L))
-                        .isPresent()
-                && !block.endsEpoch();
+        UnprovedException.check(isSettled(block), "its block is not among those that the seats have sealed");
     }
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.archive;
 
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.history.SealedHeaders;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -20,6 +21,11 @@ public interface ArchiveSource {
      * @throws ArchivedException if none gave it
      */
     <T> T fromAny(String what, Function<HistoryCopy, T> readAndVerify);
+
+    /** Those of the period with that block, which only the seats have. There are none if they could not seal it. */
+    default SealedHeaders headersAround(long height) {
+        throw new ArchivedException("only the seats hold the headers around block " + height);
+    }
 
     /** A position with its checked receipt, if that can be had without all of its block. */
     default Optional<Response.Entry> entryAt(long position) {

@@ -1,12 +1,18 @@
 package coop.tidewater.ledger.history;
 
+import coop.tidewater.ledger.shards.Shard;
 import coop.tidewater.ledger.shards.Stripe;
+import coop.tidewater.ledger.shards.StripeEncoder;
+import coop.tidewater.ledger.shards.StripeLayout;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
+import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +49,26 @@ public record Contents(long period, Period.Span span, List<Section> sections, Ra
     public Hold.Claim claim() {
         return new Hold.Claim(
                 Hash.of(bytes()), placement().shards(), new BlockBundles(this).position(), Ranges.NONE, false);
+    }
+
+    /** It codes all of that section again, for the shards' paths. */
+    public SealedHeaders headersIn(byte[] outlines) {
+        Section section = section(Section.Kind.OUTLINES);
+        var stripes = new ArrayList<List<SealedHeaders.DataShard>>();
+        for (int stripe = 0; stripe < section.roots().size(); stripe++) {
+            StripeLayout layout = section.stripe(stripe).layout();
+            int start = Math.toIntExact(section.startOf(stripe));
+            List<Integer> used = IntStream.range(0, Math.ceilDiv(layout.bytes(), layout.shardBytes()))
+                    .boxed()
+                    .toList();
+            stripes.add(
+                    StripeEncoder.encode(layout, Arrays.copyOfRange(outlines, start, start + layout.bytes()), used)
+                            .shards()
+                            .stream()
+                            .map(Shard::asData)
+                            .toList());
+        }
+        return new SealedHeaders(period, bytes(), stripes);
     }
 
     /** Only for bytes whose digest or checksum holds. */

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
+import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.state.Post;
@@ -94,6 +95,11 @@ public final class SealedHistory implements HistoryCopy {
             }
 
             @Override
+            public SealedHeaders headersAround(long height) {
+                return sealedHeadersAround(height);
+            }
+
+            @Override
             public Optional<Response.Entry> entryAt(long position) {
                 try {
                     return bundledEntryAt(position);
@@ -102,6 +108,24 @@ public final class SealedHistory implements HistoryCopy {
                 }
             }
         };
+    }
+
+    private SealedHeaders sealedHeadersAround(long height) {
+        Periods periods = periods();
+        if (periods.sealing().periods() > 0
+                && height <= periods.get(0).span().after().height()) {
+            return SealedHeaders.none(0);
+        }
+        long number = periods.withBlock(height).orElseThrow(() -> new ArchivedException("it is not sealed"));
+        Period record = periods.get(number);
+        if (record.seal().isEmpty() && record.failures() > 0) {
+            return SealedHeaders.none(number);
+        }
+        Opened period = open(OptionalLong.of(number));
+        var all = new BlockBundles.Extent(
+                0,
+                Math.toIntExact(period.contents.section(Section.Kind.OUTLINES).bytes()));
+        return period.contents.headersIn(await(read(period, Section.Kind.OUTLINES, all)));
     }
 
     private Optional<Response.Entry> bundledEntryAt(long position) {

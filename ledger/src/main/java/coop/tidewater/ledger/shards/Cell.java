@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.shards;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -8,7 +9,7 @@ import java.util.List;
 
 /** The smallest part of a {@link Stripe} that can be checked, with its paths to the root. */
 public record Cell(int shard, int row, byte[] bytes, List<Hash> pathInShard, List<Hash> pathOfShard) {
-    public static final int BYTES = 4096;
+    public static final int BYTES = SealedHeaders.CELL_BYTES;
 
     public static Cell decode(Decoder in) {
         return new Cell(

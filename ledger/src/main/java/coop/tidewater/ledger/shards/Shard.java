@@ -3,6 +3,7 @@ package coop.tidewater.ledger.shards;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.MerkleTree;
+import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
@@ -20,6 +21,12 @@ public final class Shard {
         this.cells = cells;
         this.path = path;
         this.tree = MerkleTree.of(cells.stream().map(Merkle::leafHash).toList());
+    }
+
+    public SealedHeaders.DataShard asData() {
+        var out = new Encoder();
+        cells.forEach(out::raw);
+        return new SealedHeaders.DataShard(out.toBytes(), path);
     }
 
     public int index() {

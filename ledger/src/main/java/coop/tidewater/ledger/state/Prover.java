@@ -93,6 +93,8 @@ final class Prover {
                 state.reading(() -> begun(state.arrayOf(StateTable.GOVERNANCE).prove(0)));
             case Query.OfErasures(long number) ->
                 state.certifiedPosts().withErasures(() -> number, group -> begun(erasures.prove(number, group)));
+            case Query.OfPeriod(long period) ->
+                state.reading(() -> begun(state.arrayOf(StateTable.PERIODS).prove(period)));
             case Query.OfCoop(long coop) ->
                 state.reading(() -> begun(state.arrayOf(StateTable.COOPS).prove(coop)));
             case Query.OfNumber(long account, long number) -> state.reading(() -> begun(proveNumber(account, number)));

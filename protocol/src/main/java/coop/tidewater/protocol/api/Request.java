@@ -43,7 +43,7 @@ public sealed interface Request {
             case 21 -> new AccountSince(in.varint(), in.varint());
             case 22 -> new EntryAt(in.varint());
             case 23 -> new EntryOf(in.varint(), in.varint());
-            case 24 -> new FirstOfEpoch(in.varint());
+            case 24 -> new HeadersAround(in.varint());
             default -> throw new MalformedException("there is no request of kind " + kind);
         };
     }
@@ -204,11 +204,11 @@ public sealed interface Request {
         }
     }
 
-    /** The header of the first block of an epoch that a rescue under version 1 began. If a vote has let that go, the governance record shows it. */
-    record FirstOfEpoch(long epoch) implements Lookup {
+    /** The record of the period with a block that follows a rescue under version 1. The proof's body has that period's sealed headers. */
+    record HeadersAround(long height) implements Lookup {
         @Override
         public void encode(Encoder out) {
-            out.octet(24).varint(epoch);
+            out.octet(24).varint(height);
         }
     }
 

@@ -150,11 +150,28 @@ public final class Lineage {
         return epoch >= 0 && epoch < changes.size() ? Optional.of(changes.get((int) epoch)) : Optional.empty();
     }
 
-    /** The restart that began that epoch, if the epoch is of version 1. */
-    public Optional<BlockHeader> version1RestartBefore(long epoch) {
-        return endOf(epoch - 1)
-                .filter(start -> start.next().version() == Version.FIRST && start.isRestart())
-                .map(start -> start.lastBlock().header());
+    /** Whether its certificate leaves open if a rescue under version 1 has abandoned that block. */
+    public boolean isAmbiguous(BlockHeader block) {
+        return !block.endsEpoch()
+                && committee(block.epoch())
+                        .filter(own -> own.roster().version() == Version.FIRST)
+                        .isPresent()
+                && mayBeAmbiguous(block.height());
+    }
+
+    /** Whether that height lies between such a rescue and the end of that version. */
+    public boolean mayBeAmbiguous(long height) {
+        boolean followsARescue = false;
+        for (EpochChange change : changes) {
+            if (height <= change.lastBlock().header().height()) {
+                break;
+            }
+            if (change.next().version() > Version.FIRST) {
+                return false;
+            }
+            followsARescue |= change.isRestart();
+        }
+        return followsARescue;
     }
 
     /** The first epoch that the two have ended in different ways. Empty if one of them only goes further. */

@@ -3,6 +3,7 @@ package coop.tidewater.protocol.proof;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Coop;
@@ -66,6 +67,10 @@ final class ProofReader {
             bodyRead = true;
             return TreeProof.open(record.tree(), proof.body(), tree -> query.read(record, tree));
         });
+    }
+
+    Optional<Period> period(long number) {
+        return next(StateTable.PERIODS, number);
     }
 
     Optional<Governance> governance() {

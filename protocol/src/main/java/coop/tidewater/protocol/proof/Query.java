@@ -4,6 +4,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Coop;
@@ -56,6 +57,7 @@ public sealed interface Query<T> {
             case 20 -> new OfPage(in.varint());
             case 21 -> new OfErasures(in.varint());
             case 22 -> new OfPostRecord(in.varint());
+            case 23 -> new OfPeriod(in.varint());
             default -> throw new MalformedException("there is no query of kind " + kind);
         };
     }
@@ -175,6 +177,18 @@ public sealed interface Query<T> {
         @Override
         public void encode(Encoder out) {
             out.octet(21).varint(number);
+        }
+    }
+
+    record OfPeriod(long period) implements Query<Period> {
+        @Override
+        public Optional<Period> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, reader -> reader.period(period));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(23).varint(period);
         }
     }
 

@@ -15,9 +15,13 @@ import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.Period;
+import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.NumberedAccount;
@@ -55,27 +59,27 @@ public final class Lookups {
             case Request.EntryAt(long position) ->
                 position == 0 ? new Problem(Code.MALFORMED, "positions count from 1") : entryAt(position);
             case Request.EntryOf(long signer, long number) -> entryOf(signer, number);
-            case Request.FirstOfEpoch(long epoch) ->
-                ledger.lineage()
-                        .version1RestartBefore(epoch)
-                        .map(restart -> headerAt(restart.height() + 1))
-                        .orElseGet(() -> new Problem(Code.NOT_FOUND, "no rescue under version 1 began epoch " + epoch));
+            case Request.HeadersAround(long height) ->
+                ledger.lineage().mayBeAmbiguous(height)
+                        ? headersAround(height)
+                        : new Problem(
+                                Code.NOT_FOUND, "no rescue under version 1 has put block " + height + " in doubt");
         };
     }
 
-    private Response headerAt(long height) {
-        try {
-            return ledger.blocks(height, 0, archives).stream()
-                    .<Response>map(block -> new Response.Earlier(Anchor.of(block.certified())))
-                    .findFirst()
-                    .orElseThrow(() -> new ArchivedException("it lacks block " + height));
-        } catch (ArchivedException lacking) {
-            if (archives.equals(ArchiveSource.NONE)
-                    || ledger.governance().archives().waived().height() < height) {
-                throw lacking;
-            }
-            return new Response.Value(ledger.read(new Query.OfGovernance()));
+    private Response headersAround(long height) {
+        SealedHeaders headers = archives.headersAround(height);
+        var query = new Query.OfPeriod(headers.period());
+        Answer record = ledger.read(query);
+        Period period = record.open(query).orElseThrow();
+        if (height > period.span().after().height()
+                && period.seal()
+                        .filter(seal -> !seal.digest().equals(Hash.of(headers.contents())))
+                        .isPresent()) {
+            throw new ArchivedException("the seats have just sealed block " + height + " anew");
         }
+        var proof = new StateProof(record.proof().summary(), record.proof().leaves(), headers.bytes());
+        return new Response.Value(new Answer(proof, record.anchor()));
     }
 
     private Response lines(Request.Lines request) {

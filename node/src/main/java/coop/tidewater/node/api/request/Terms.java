@@ -52,7 +52,7 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
             case Request.AccountSince since -> new Terms(SEARCH, new Audience.Readers(since.account()), 0);
             case Request.EntryOf entry -> new Terms(SEARCH, new Audience.Objectors(entry.signer()), 0);
             case Request.EntryAt entry -> new Terms(SEARCH, Concerned.WITH_THE_ENTRY, entry.position());
-            case Request.FirstOfEpoch _ -> new Terms(SEARCH, ANYONE, 0);
+            case Request.HeadersAround _ -> new Terms(BULK, ANYONE, 0);
             case Request.StateHashAt hash -> new Terms(SEARCH, OPERATORS, hash.position());
             case Request.Blocks _, Request.FirstKeptBlock _ -> new Terms(BULK, OPERATORS, 0);
         };
@@ -64,7 +64,7 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
             case Query.OfCard _ -> new Terms(MEMORY, ANYONE, at);
             case Query.OfAccess access -> new Terms(DISK, new Audience.Guardians(access.account()), at);
             case Query.OfSpace _ -> new Terms(MEMORY, MEMBERS, at);
-            case Query.OfCoop _, Query.OfErasures _ -> new Terms(DISK, MEMBERS, at);
+            case Query.OfCoop _, Query.OfPeriod _, Query.OfErasures _ -> new Terms(DISK, MEMBERS, at);
             case Query.OfNewestPost newest -> new Terms(DISK, new Audience.InSpace(newest.space()), at);
             case Query.OfPost _, Query.OfPostRecord _ -> new Terms(DISK, Concerned.WITH_THE_POST, at);
             case Query.OfAccount own -> new Terms(MEMORY, new Audience.Objectors(own.account()), at);
