@@ -84,6 +84,7 @@ final class AllTests {
         List<String> log = result.run().log().lines().toList();
         var text = new StringBuilder("%-6s %4d s  %s%n"
                 .formatted(passed ? "ok" : "FAILED", result.time().toSeconds(), result.name()));
+        text.append(result.run().causes());
         log.stream()
                 .skip(passed ? 0 : Math.max(0, log.size() - LINES_OF_A_FAILURE))
                 .filter(line -> !passed || line.startsWith("SKIPPED"))
@@ -101,8 +102,9 @@ final class AllTests {
                         .toList());
         List<Timed> failed =
                 results.stream().filter(result -> !result.run().passed()).toList();
-        failed.forEach(result -> System.out.println(
-                "FAILED " + result.name() + " " + result.run().failedTests()));
+        failed.forEach(result -> System.out.printf(
+                "FAILED %s %s%n%s",
+                result.name(), result.run().failedTests(), result.run().causes()));
         List<TestRun> runs = results.stream().map(Timed::run).toList();
         int passed = runs.stream().mapToInt(run -> run.count("successful")).sum();
         System.out.printf(

@@ -17,6 +17,9 @@ record TestRun(boolean passed, String log) {
     private static final Pattern FAILED_TEST =
             Pattern.compile("MethodSource \\[className = '[\\w.]*?(\\w+)', methodName = '(\\w+)'");
 
+    private static final Pattern FOREIGN_FRAME = Pattern.compile("^\\s+(java\\.base/|org\\.|io\\.|MethodSource)");
+    private static final int LINES_OF_CAUSES = 40;
+
     /** Their tests run real nodes or sockets against the clock. All others only compute, and can wait for a core. */
     private static final Pattern REAL_TIME = Pattern.compile("coop\\.tidewater\\.(node|cli|lab\\.(?!sim\\.)\\w+)\\..*");
 
@@ -94,6 +97,17 @@ record TestRun(boolean passed, String log) {
                 .map(found -> found.group(1) + "#" + found.group(2))
                 .distinct()
                 .collect(joining(", "));
+    }
+
+    /** Each failed test, with what it threw and where in our code. The nodes' own logs can be far longer. */
+    String causes() {
+        return log.lines()
+                .dropWhile(line -> !line.startsWith("Failures ("))
+                .takeWhile(line -> !line.startsWith("Test run finished"))
+                .filter(FOREIGN_FRAME.asPredicate().negate())
+                .limit(LINES_OF_CAUSES)
+                .map(line -> "    " + line + "\n")
+                .collect(joining());
     }
 
     String excerpt() {
