@@ -83,6 +83,7 @@ export interface Collected {
   readonly fate: Delivery | { readonly kind: "looks paid"; readonly doubt: LooksPaid };
 }
 
+const notSent = (error: unknown) => Promise.reject(new NotSent(error));
 const idOf = (action: Action) => toHex(actionId(action));
 const isDone = ({ fate }: Errand) =>
   fate.kind === "receipted" && fate.entry.receipt.inclusion.outcome.verdict === "done";
@@ -95,6 +96,8 @@ const isDone = ({ fate }: Errand) =>
 export class Outbox {
   readonly #errands = new Map<string, Errand>();
   readonly #deliveries = new Map<string, Promise<Errand>>();
+  /** What the store could not take a note of, as on a full disk. */
+  readonly #unfiled = new Map<string, Entry>();
   readonly #receipts: ReceiptBook;
   readonly #rents: RentWatch;
 
@@ -155,7 +158,6 @@ export class Outbox {
     { besideRent, isPublic }: Sending = {},
   ): Promise<{ readonly settled: Promise<Errand> }> {
     await this.#requireNew(operation, after);
-    const notSent = (error: unknown) => Promise.reject(new NotSent(error));
     if (operation.kind === "payRequest") {
       const { client, account } = this.member;
       const paid = await paymentOfOldRequest(client, account, operation, this.options).catch(notSent);
@@ -229,6 +231,7 @@ export class Outbox {
     for (const action of [...this.stored(), ...resent]) {
       const meant = meaningOf(action.operation, await this.#receipts.openingOf(action.operation));
       if (!equal(Operation.encode(meant), Operation.encode(operation))) continue;
+      await this.#fileLate(idOf(action)).catch(notSent);
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
       // The member now asks for it with the numbers that hold today.
@@ -238,6 +241,12 @@ export class Outbox {
     }
     const earlier = await this.lastPaid(operation);
     if (earlier && earlier.position !== after?.position) throw new AlreadyPaid(earlier);
+  }
+
+  async #fileLate(id: string): Promise<void> {
+    const entry = this.#unfiled.get(id);
+    if (entry && !this.member.client.isGivenUp(entry.receipt.block)) await this.#receipts.file(entry);
+    this.#unfiled.delete(id);
   }
 
   #deliver(action: Action, givenUp?: Receipt, turn?: Promise<unknown>): Promise<Errand> {
@@ -271,6 +280,7 @@ export class Outbox {
     if (fate.kind !== "receipted") return show(fate);
     await this.options.beforeReceipt?.();
     const [filing] = await Promise.allSettled([this.#receipts.file(fate.entry)]);
+    if (filing.status === "rejected") this.#unfiled.set(errand.id, fate.entry);
     const settled = show(opening ? { ...fate, entry: { ...fate.entry, opening } } : fate);
     // If it stays, the next run gets the same receipt again.
     if (filing.status === "fulfilled") await this.store.remove(errand.id).catch(() => {});

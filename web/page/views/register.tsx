@@ -63,7 +63,7 @@ export function InviteRegister({ session }: { session: Session }) {
       title: count > 0 ? `Open ${counted(count, "account")}?` : "Get the links again?",
       says: [
         count < plan.rows.length &&
-          `${figure(plan.rows.length - count)} of the ${figure(plan.rows.length)} have theirs already.`,
+          `${figure(plan.rows.length - count)} of the ${figure(plan.rows.length)} have theirs already. Their credit limits stay as they are.`,
         net !== 0n && (net > 0n ? `You pay ${credits(net)}, at once and for good.` : `You are paid ${credits(-net)}.`),
         backed > 0n && `Their debts and limits take ${credits(backed)} of your co-op's ceiling.`,
         renews && "Earlier links that nobody has used stop working at once.",

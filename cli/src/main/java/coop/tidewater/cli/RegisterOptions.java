@@ -90,6 +90,9 @@ final class RegisterOptions {
             sheet.writeWithLinks(links, invited, page);
             home.say(summaryOf(invited) + "\nThe rows and their links are in " + links
                     + ". Whoever opens a link first gets its account, so keep that file to yourself.");
+            if (sheet.rows().stream().anyMatch(row -> row.creditLimit() > 0)) {
+                home.say("An account that was opened earlier keeps its credit limit, whatever the file says now.");
+            }
         }
     }
 

@@ -152,7 +152,7 @@ class MoneyTest {
         Files.writeString(file, register.replace("1.100,50", "5"));
         assertThat(network.fails(invite)).contains("nothing was sent", "opened with 1,100.50 EUR");
         Files.writeString(file, register + "Bo;Sum;0,75;;\n");
-        assertThat(network.succeeds(invite)).contains("3 waiting, 1 taken");
+        assertThat(network.succeeds(invite)).contains("3 waiting, 1 taken", "opened earlier keeps its credit limit");
         assertThat(Files.readAllLines(folder.resolve("people-links.csv")))
                 .hasSize(5)
                 .contains(letters.get(1));

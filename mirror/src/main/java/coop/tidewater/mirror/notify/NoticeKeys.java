@@ -22,6 +22,9 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
@@ -34,6 +37,15 @@ final class NoticeKeys {
     private static final int POINT_BYTES = 65;
     private static final Duration TOKEN_LIFE = Duration.ofHours(12);
     private static final Base64.Encoder URL_SAFE = Base64.getUrlEncoder().withoutPadding();
+
+    private record Token(String header, Instant made) {
+        boolean isFreshAt(Instant now) {
+            return !now.isBefore(made) && now.isBefore(made.plus(TOKEN_LIFE.dividedBy(2)));
+        }
+    }
+
+    /** By origin and contact. Apple's service asks senders to make at most one an hour. */
+    private final Map<List<String>, Token> tokens = new HashMap<>();
 
     private final byte[] webhookSecret;
     private final byte[] pushPublicKey;
@@ -89,11 +101,20 @@ final class NoticeKeys {
     }
 
     /** The authorization header of RFC 8292. */
-    String vapid(String origin, String contact) throws GeneralSecurityException {
+    synchronized String vapid(String origin, String contact, Instant now) throws GeneralSecurityException {
+        Token token = tokens.get(List.of(origin, contact));
+        if (token == null || !token.isFreshAt(now)) {
+            token = new Token(newVapid(origin, contact, now), now);
+            tokens.put(List.of(origin, contact), token);
+        }
+        return token.header;
+    }
+
+    private String newVapid(String origin, String contact, Instant now) throws GeneralSecurityException {
         String claims = JsonMapper.shared()
                 .createObjectNode()
                 .put("aud", origin)
-                .put("exp", Instant.now().plus(TOKEN_LIFE).getEpochSecond())
+                .put("exp", now.plus(TOKEN_LIFE).getEpochSecond())
                 .put("sub", contact)
                 .toString();
         String signed = Stream.of("{\"typ\":\"JWT\",\"alg\":\"ES256\"}", claims)

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -185,7 +186,7 @@ final class PushQueue {
         try {
             Map<String, String> headers = Map.of(
                     "authorization",
-                    notifier.keys.vapid(origin, means.contact()),
+                    notifier.keys.vapid(origin, means.contact(), Instant.now()),
                     "content-encoding",
                     "aes128gcm",
                     "ttl",

@@ -10,9 +10,10 @@ import java.util.regex.Pattern;
  * a member's name server can change its answer.
  */
 public final class PushServices {
-    /** Those of Chrome, Firefox, Safari and Edge. */
+    /** Those of Chrome, Chromium, Firefox, Safari and Edge. */
     public static final List<String> OF_BROWSERS = List.of(
             "https://fcm.googleapis.com",
+            "https://jmt17.google.com",
             "https://updates.push.services.mozilla.com",
             "https://*.push.apple.com",
             "https://*.notify.windows.com");
