@@ -202,6 +202,8 @@ final class ClaimCommands {
                     sum,
                     ClaimReference.of(PaymentRun.normalised(name)),
                     new ClaimCode(party.own(), 0).asMade());
+            // All that is left cannot have been paid, though last month's rent was as much.
+            session.outbox().heedOtherDevices(amount != null);
             long before = left == null ? 0 : session.unit().parse(left);
             return party.treasury == null
                     ? payment

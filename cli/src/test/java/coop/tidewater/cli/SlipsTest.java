@@ -123,6 +123,20 @@ class SlipsTest {
             assertThat(network.fails(pay + " --again 1")).contains("nothing was signed", "--again 2");
             other.succeeds("laptop", pay.replace("No.7", "No.8"));
             assertThat(other.succeeds("laptop", "balance alice")).contains("has 925 credits");
+
+            String boiler = pay.replace("25 --reference No.7", "30 --reference Boiler");
+            String part = pay.replace("pay 1-95 25 --reference No.7", "claim pay 1-95 Roof 20");
+            network.succeeds(boiler);
+            network.succeeds("reference erase 4 --as bob");
+            network.succeeds("claim invoice alice Roof 40 --as bob");
+            network.succeeds("claim accept bob Roof 40 --as alice");
+            network.succeeds(part);
+            assertAll(
+                    () -> assertThat(other.fails("laptop", boiler)).contains("cannot read", "--again 4"),
+                    () -> assertThat(other.fails("laptop", part)).contains("--again 8"));
+            network.succeeds(boiler.replace("Boiler", "Gutter"));
+            other.succeeds("laptop", part.replace("Roof 20", "Roof"));
+            assertThat(other.succeeds("laptop", "balance alice")).contains("has 825 credits");
         }
     }
 

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.function.Supplier;
@@ -41,6 +42,12 @@ record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
                                 ? "give another reference, or "
                                 : "")
                         + "add --again " + earlier.receipt().position();
+            case OutboxException.PaidBefore(StatementLine line)
+            when SealedReference.in(line.reference()).isPresent() ->
+                "nothing was signed, because your statement shows that you paid them as much on "
+                        + Words.time(line.timeMillis())
+                        + ", under this reference or one that your key cannot read. If you mean to pay it as well, add --again "
+                        + line.position();
             case OutboxException.PaidBefore(StatementLine line) ->
                 "nothing was signed, because it is paid already: your statement shows that you paid the very same on "
                         + Words.time(line.timeMillis()) + ". If you mean to pay it a second time, add --again "

@@ -91,11 +91,11 @@ public final class Outbox {
     }
 
     /**
-     * A transfer with a reference then also counts as done if the recent statement shows an equal one. It is off because a till would read
+     * A transfer with a reference, or a part of a claim, then also counts as done if the recent statement shows an equal one. It is off because a till would read
      * up to a thousand lines for each payment. Turn it on where one person pays from several devices, as the command does. Journal: k-23.
      */
-    public void heedOtherDevices() {
-        heedsOtherDevices = true;
+    public void heedOtherDevices(boolean heeds) {
+        heedsOtherDevices = heeds;
     }
 
     public OutboxFolder folder() {
@@ -372,11 +372,11 @@ public final class Outbox {
                 paid = paidElsewhereAfter(last.get().receipt(), request, intent.account());
             }
             operation = isUnguarded ? request.transfer() : Version1Forms.searched(request, client.verifier());
-        } else if (heedsOtherDevices
-                && operation instanceof Operation.Transfer transfer
-                && !transfer.reference().isEmpty()) {
-            paid = transferredElsewhere(
-                    last.map(own -> own.receipt().position()).orElse(0L), transfer, intent);
+        } else if (heedsOtherDevices) {
+            long after = last.map(own -> own.receipt().position()).orElse(0L);
+            paid = EqualPayments.unguardedTermsOf(operation)
+                    .filter(terms -> !terms.reference().isEmpty())
+                    .flatMap(terms -> transferredElsewhere(after, terms, intent));
         }
         if (paid.isPresent()) {
             if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
@@ -422,7 +422,7 @@ public final class Outbox {
         Reading<Account> own =
                 client.readNewest(new Query.OfAccount(intent.account())).join();
         try {
-            return new EqualPayments(client, intent.account(), own).recentTransfer(after, transfer);
+            return new EqualPayments(client, intent.account(), own).recentTransfer(after, transfer, folder::openingOf);
         } catch (CompletionException noStatement) {
             return Optional.empty(); // Payments must go on while history is being mended.
         }
