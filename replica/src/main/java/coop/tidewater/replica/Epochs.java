@@ -24,6 +24,7 @@ final class Epochs {
     private final Peers peers;
     private final ReadGate readGate;
     private final Function<DoubleSignGuard, Epoch> maker;
+    private final int listeningMillis;
     private final NextEpochEvents early = new NextEpochEvents();
 
     /** Events from the log that belong to epochs which the ledger has not reached again yet. */
@@ -34,11 +35,18 @@ final class Epochs {
     private long firstRememberedEpoch;
 
     /** @param maker makes the epoch of the certifier's roster */
-    Epochs(Start start, Certifier certifier, Peers peers, ReadGate readGate, Function<DoubleSignGuard, Epoch> maker) {
+    Epochs(
+            Start start,
+            int listeningMillis,
+            Certifier certifier,
+            Peers peers,
+            ReadGate readGate,
+            Function<DoubleSignGuard, Epoch> maker) {
         this.certifier = certifier;
         this.peers = peers;
         this.readGate = readGate;
         this.maker = maker;
+        this.listeningMillis = listeningMillis;
         firstRememberedEpoch = start.firstRememberedEpoch();
         logged = new ArrayList<>(start.logged());
         notes = new ArrayList<>(start.notes());
@@ -90,7 +98,8 @@ final class Epochs {
                 .filter(event -> event.creator() == roster.creatorOf(peers.self()))
                 .max(Comparator.comparingLong(EventRef::packedSlot))
                 .orElse(null);
-        var guard = new DoubleSignGuard(roster.supermajority(), roster.epoch() >= firstRememberedEpoch, newestOwn);
+        var guard = new DoubleSignGuard(
+                roster.supermajority(), roster.epoch() >= firstRememberedEpoch, newestOwn, listeningMillis);
         if (sawItBegin && newestOwn == null) {
             guard.openFromTheStart();
         }

@@ -19,6 +19,7 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.host.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ final class Machine implements Clock {
     private boolean hasPower = true;
     private boolean diskIsOriginal = true;
     private boolean wasRolledBack;
+    private boolean skipsListening;
 
     /** What a real node keeps beside its key. */
     private @Nullable Event lastSigned;
@@ -179,11 +181,23 @@ final class Machine implements Clock {
         return new Machine(world, seat, actor, random.split(), port, log.copy(), ledger.copy());
     }
 
-    void startBesideTwin(int nodes, boolean asRestored) {
-        diskIsOriginal = !asRestored;
+    void startBesideTwin(int nodes) {
+        skipListening();
         SimulatedNode started = new SimulatedNode(world, this);
         process = started;
         IntStream.range(0, nodes).filter(peer -> peer != id).forEach(started::connected);
+    }
+
+    /** Its later processes sign without first listening for another copy of themselves. */
+    void skipListening() {
+        skipsListening = true;
+    }
+
+    ReplicaSettings settings() {
+        ReplicaSettings usual = world.settings();
+        return skipsListening
+                ? new ReplicaSettings(usual.rules(), usual.pace(), usual.replayLimit(), usual.mempoolBytes(), 0)
+                : usual;
     }
 
     void stopBesideTwin() {

@@ -11,7 +11,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Each of the nodes is started a second time, unmodified, from a copy of its disk. The copies talk to one another and to
+ * Each of the nodes is started a second time from a copy of its disk, and neither waits for its original nor halts.
+ * The copies talk to one another and to
  * some of the honest nodes, and the originals to one another and to the rest. A copy outlives a crash of its original,
  * and no partition comes between two copies.
  *
@@ -28,8 +29,7 @@ record Twins(List<Integer> nodes, List<Integer> secondSide, boolean areApart) im
             copy.corrupt(new Copy(new SimulatedInsider(world, copy), copies));
         }
         world.wireTogether(List.copyOf(copies.values()));
-        // A copy that hears of its original would halt, so the liar starts it as restored.
-        copies.values().forEach(copy -> copy.startBesideTwin(world.plan().nodes(), !areApart));
+        copies.values().forEach(copy -> copy.startBesideTwin(world.plan().nodes()));
     }
 
     @Override

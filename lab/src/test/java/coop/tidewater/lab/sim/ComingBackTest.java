@@ -45,6 +45,7 @@ class ComingBackTest {
      */
     @Test
     void case2ANodeThatLostItsDiskNeverSignsAgainInARoundThatItMayHaveSignedIn() {
+        script.during(0.1, 0.2, new NoListening());
         for (int life = 1; life < LIVES; life++) {
             double end = life * LIFE_SECONDS;
             script.during(end - 1, end + 7, new SimFault.Pause(List.of(1, 2)))
@@ -117,6 +118,7 @@ class ComingBackTest {
         };
         double loss = lossMillis / 1000.0;
         Result result = new Script(4)
+                .during(0.1, 0.2, new NoListening())
                 .during(0.1, 9, new SimFault.Lie(List.of(0), "watching", _ -> watcher))
                 .during(loss, 6, new SimFault.Partition(List.of(1), List.of(0, 2), false))
                 .during(
@@ -245,12 +247,41 @@ class ComingBackTest {
         var seen = new ArrayList<Progress>();
         Result result = script.during(3, 12, new SimFault.Pause(List.of(1, 2)))
                 .during(4, 4.1, new SimFault.LostDisk(ONLY_RETURNER, SimFault.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
+                .during(0.1, 0.2, new NoListening())
                 .during(11, 18, new Glance(RETURNER, seen))
                 .run(18);
 
         assertThat(result.violations()).isEmpty();
         assertThat(seen.getFirst().certifiedHeight()).isEqualTo(seen.getFirst().networkHeight());
         assertThat(seen).extracting(Progress::isCurrent).containsExactly(false, true);
+    }
+
+    @Test
+    void norUntilItHasListenedForItsOriginal() {
+        var seen = new ArrayList<Progress>();
+        Result result = new Script(4)
+                .during(4, 4.1, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.EMPTY))
+                .during(19, 22, new Glance(3, seen))
+                .run(22);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(seen).extracting(Progress::isCurrent).containsExactly(false, true);
+    }
+
+    /** Leaves a returning node only its rule of rounds, which the 15 s of listening for a copy would hide. */
+    private record NoListening() implements SimFault {
+        @Override
+        public List<Integer> nodes() {
+            return List.of();
+        }
+
+        @Override
+        public void begin(World world) {
+            world.machines().forEach(Machine::skipListening);
+        }
+
+        @Override
+        public void end(World world) {}
     }
 
     /** No fault at all: it notes where a node stands as it begins and ends. */
@@ -274,7 +305,7 @@ class ComingBackTest {
     /** The final audit finds any block, line or post that an honest node lacks. */
     @Test
     void everyDiskIsReplacedInTurnWhileAPeerForgesWhatItServes() {
-        script.during(1, 36, new SimFault.LyingSyncServers(List.of(0)));
+        script.during(0.1, 0.2, new NoListening()).during(1, 36, new SimFault.LyingSyncServers(List.of(0)));
         for (int node = 0; node < 7; node++) {
             script.during(
                     2 + 5 * node, 2.5 + 5 * node, new SimFault.LostDisk(List.of(node), SimFault.LostDisk.Loss.EMPTY));

@@ -313,7 +313,8 @@ class DoubleSignModelTest {
             var guard = new DoubleSignGuard(
                     SUPERMAJORITY,
                     remembersItsEpoch(node),
-                    logged == NONE ? null : new EventRef(new Slot(0, logged, 0), Hash.ZERO));
+                    logged == NONE ? null : new EventRef(new Slot(0, logged, 0), Hash.ZERO),
+                    DoubleSignGuard.LISTENING_MILLIS);
             for (int peer = 1; peer <= node.answers; peer++) {
                 guard.answered(peer, node.highestAnswer, 0);
             }
