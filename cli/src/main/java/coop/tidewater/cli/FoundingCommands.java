@@ -106,9 +106,7 @@ final class FoundingCommands {
                 shared + " has a descriptor for node " + id + " already, so nothing was changed");
         // A key that has signed nothing here may be in use all the same, since the node may run on another machine.
         if (newNodeKey && Files.exists(node.keyFile())) {
-            home.say("The old node key waits in " + new RetiredKeys(node.keyFile()).retire()
-                    + ". The node destroys it once the new one has its seat. If the node runs elsewhere, take the new key"
-                    + " and its *.signed file there after the vote, and delete the old key in both places.");
+            retireKeys(home, node);
         }
         if (!Files.exists(node.keyFile())) {
             require(
@@ -133,6 +131,18 @@ final class FoundingCommands {
                     StandardOpenOption.CREATE_NEW);
         }
         home.say(file + " describes " + Words.of(seat) + ". Hand over that file, and no other.");
+    }
+
+    private static void retireKeys(Home home, NodeFolder node) throws IOException {
+        var keys = new RetiredKeys(node.keyFile());
+        Path retired = keys.retire(node.isRunning());
+        home.say("The old node key waits in " + retired + ". The node destroys it once the new one has its seat.");
+        if (!keys.usable().contains(retired)) {
+            home.say(
+                    "A node that starts in this folder now waits for the vote. If it must vote before, and runs nowhere else,"
+                            + " name that file as 'keys' in node.conf until then. If it runs elsewhere, take the new key"
+                            + " and its *.signed file there after the vote, and delete the old key in both places.");
+        }
     }
 
     @Command(

@@ -75,6 +75,15 @@ final class KeyChoice {
         return other.isPresent();
     }
 
+    /** A halted node still locks its folder, but may be the copy of one that runs elsewhere. */
+    void halted() {
+        try {
+            new RetiredKeys(config.keyFile()).forgetRunningHere();
+        } catch (IOException stays) {
+            // Its next start still listens for that one.
+        }
+    }
+
     private boolean note(NodeKeys running) {
         try {
             new RetiredKeys(config.keyFile()).noteRunningHere(running);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Map;
@@ -33,7 +35,7 @@ class KeyChoiceTest {
             beforeTheVote = config.readGenesis().roster();
             present = config.keyFile();
         }
-        retired = new RetiredKeys(present).retire();
+        retired = new RetiredKeys(present).retire(true);
         NodeKeys next = NodeKeys.generate();
         next.write(present);
         var seats = new ArrayList<>(beforeTheVote.seats());
@@ -73,7 +75,7 @@ class KeyChoiceTest {
     @Test
     void itTakesTheKeysThatWereVotedInThoughStillNewerOnesWereMade() throws IOException {
         runHereOnTheOldKeys();
-        Path proposed = new RetiredKeys(present).retire();
+        Path proposed = new RetiredKeys(present).retire(true);
         NodeKeys.generate().write(present);
 
         assertThat(nextKeys(afterIt, 0)).isEqualTo(proposed);
@@ -92,7 +94,7 @@ class KeyChoiceTest {
     @Test
     void oneThatStaysCutOffTriesEveryKeyThatMayHaveBeenVotedIn() throws IOException {
         runHereOnTheOldKeys();
-        Path proposed = new RetiredKeys(present).retire();
+        Path proposed = new RetiredKeys(present).retire(true);
         NodeKeys.generate().write(present);
 
         assertThat(Stream.generate(() -> nextKeys(beforeTheVote, 0)).limit(4))
@@ -103,6 +105,26 @@ class KeyChoiceTest {
     void norThoseOfAFolderThatWasCopied() throws IOException {
         runHereOnTheOldKeys();
         Files.copy(Files.move(retired, retired.resolveSibling("original")), retired);
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
+    }
+
+    /** A spare may have had them since, and be silent for the moment. */
+    @Test
+    void norThoseThatWereRetiredWhileItWasStopped() throws IOException {
+        Files.move(retired, present, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(nextKeys(beforeTheVote, 3)).isEqualTo(present);
+
+        new RetiredKeys(present).retire(new NodeFolder(present.getParent()).isRunning());
+        NodeKeys.generate().write(present);
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
+    }
+
+    @Test
+    void norThoseOnWhichItHasHalted() {
+        runHereOnTheOldKeys();
+        choice.halted();
 
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
     }
@@ -119,7 +141,7 @@ class KeyChoiceTest {
     @Test
     void oneWhoseRosterSeatsNoneOfItsKeysTriesThemAll() throws IOException {
         runHereOnTheOldKeys();
-        Path proposed = new RetiredKeys(present).retire();
+        Path proposed = new RetiredKeys(present).retire(true);
         NodeKeys.generate().write(present);
         var founders = new Roster(0, beforeTheVote.seats().subList(1, 4));
 

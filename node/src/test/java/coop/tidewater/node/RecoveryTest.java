@@ -17,8 +17,6 @@ import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
-import coop.tidewater.node.config.NodeKeys;
-import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -38,7 +36,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +61,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real nodes, which take a snapshot every few blocks, lose their disks, their minds or their room. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -606,64 +602,6 @@ class RecoveryTest {
 
         assertHoldsEverything(1);
         assertThat(filesOf(1, "ledger-damaged")).hasSize(1);
-    }
-
-    /** Its data disk has died, and a spare machine has signed since. */
-    @Test
-    @Tag("long")
-    void aNodeGivesUpOldKeysThatHaveMovedOn() throws Exception {
-        givesUpTheKeysOfASpareThatIsSilentFor(0);
-    }
-
-    @Test
-    @Tag("long")
-    @ExpectedToFail(value = "bug-attack3-2: peers hold only recent events", withExceptions = AssertionError.class)
-    void alsoIfTheSpareHasLongBeenSilent() throws Exception {
-        givesUpTheKeysOfASpareThatIsSilentFor(120);
-    }
-
-    private void givesUpTheKeysOfASpareThatIsSilentFor(int blocks) throws Exception {
-        Path signed = network.node(1).lastSigned().file();
-        byte[] beforeTheSpare = Files.readAllBytes(signed);
-        network.start(0, 1, 2);
-        payThrough(1);
-        network.start(3);
-        awaitReady(3);
-        network.kill(1);
-        payFor(blocks);
-        network.kill(3); // No more rounds pass, however long node 1 takes to start.
-        network.wipe(1);
-        Files.write(signed, beforeTheSpare);
-        new RetiredKeys(network.node(1).keyFile()).retire();
-        NodeKeys.generate().write(network.node(1).keyFile());
-
-        network.start(1);
-        while (!network.outputOf(1).matches("(?s).*with the keys in.*linked to node.*")) {
-            Thread.sleep(100);
-        }
-        network.start(3);
-        while (Arrays.equals(Files.readAllBytes(signed), beforeTheSpare)
-                && !network.outputOf(1).contains("on another machine")) {
-            Thread.sleep(100);
-        }
-
-        assertThat(signed).hasBinaryContent(beforeTheSpare);
-    }
-
-    @Test
-    @Tag("long")
-    void nodesThatRestartBeforeTheVoteOnTheirNewKeysGoOnWithTheOld() throws Exception {
-        network.start(0, 1, 2);
-        payThrough(1);
-        network.kill(1, 2);
-        for (int id : List.of(1, 2)) {
-            new RetiredKeys(network.node(id).keyFile()).retire();
-            NodeKeys.generate().write(network.node(id).keyFile());
-        }
-
-        network.start(1, 2);
-
-        payThrough(1);
     }
 
     private void damageAnOldPostOf(int id) throws IOException {

@@ -19,8 +19,15 @@ import java.util.stream.Stream;
 public record RetiredKeys(Path keyFile) {
     private static final String SUFFIX = ".retired";
 
-    /** Makes room for new keys, and gives the file where the present ones wait. */
-    public Path retire() throws IOException {
+    /**
+     * Makes room for new keys, and gives the file where the present ones wait.
+     *
+     * @param isRunningHere if not, they may have moved to another machine since they last ran here, and this one leaves them alone
+     */
+    public Path retire(boolean isRunningHere) throws IOException {
+        if (!isRunningHere) {
+            forgetRunningHere();
+        }
         String name = NodeKeys.read(keyFile).nodeKey().publicKey().toString().substring(0, 8);
         Path waiting = Files.move(keyFile, keyFile.resolveSibling(keyFile.getFileName() + "." + name + SUFFIX));
         FolderDisk.syncWithItsFolder(waiting);
@@ -58,7 +65,7 @@ public record RetiredKeys(Path keyFile) {
         return Files.exists(note()) && Files.readString(note(), ISO_8859_1).equals(Whereabouts.of(file));
     }
 
-    /** The present keys' file, and the former ones if their node has run here. Otherwise it may be running on another machine. */
+    /** The present keys' file, and the former ones if their node was running here when they were retired. Otherwise it may be running on another machine. */
     public List<Path> usable() throws IOException {
         for (Path file : waiting()) {
             if (isNoted(file)) {

@@ -1,0 +1,95 @@
+package coop.tidewater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.config.RetiredKeys;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes whose new keys await the vote. Only three of the four run, so no round passes while one of those is away. */
+@Tag("long")
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FormerKeysTest {
+    private TestNetwork network;
+
+    @BeforeEach
+    void found(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+        network = new TestNetwork(folder, 4);
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+    }
+
+    @Test
+    void nodesThatRestartBeforeTheVoteOnTheirNewKeysGoOnWithTheOld() throws Exception {
+        network.start(0, 1, 2);
+        payThrough(1);
+        makeNewKeysBeside(1);
+        makeNewKeysBeside(2);
+        network.kill(1, 2);
+
+        network.start(1, 2);
+
+        payThrough(1);
+    }
+
+    /** Its data disk has died. Its own first run plays the spare machine that has signed since. */
+    @Test
+    void aNodeGivesUpOldKeysThatHaveMovedOnAndWaitsWithTheNew() throws Exception {
+        Path signed = network.node(1).lastSigned().file();
+        byte[] beforeTheSpare = Files.readAllBytes(signed);
+        network.start(0, 1, 2);
+        payThrough(1);
+        makeNewKeysBeside(1);
+        network.kill(1);
+        Files.move(network.node(1).data(), network.node(1).path().resolve("lost"));
+        Files.write(signed, beforeTheSpare);
+
+        network.start(1);
+        await(() -> !Arrays.equals(Files.readAllBytes(signed), beforeTheSpare)
+                || network.outputOf(1).matches("(?s).*on another machine.*node.key are not those of seat 1.*"));
+
+        assertThat(signed).hasBinaryContent(beforeTheSpare);
+        assertThat(new RetiredKeys(network.node(1).keyFile()).usable())
+                .containsExactly(network.node(1).keyFile());
+    }
+
+    private void makeNewKeysBeside(int id) throws Exception {
+        NodeFolder node = network.node(id);
+        Path note = node.path().resolve("ran-here");
+        await(() -> Files.exists(note) && Files.size(note) > 0);
+        new RetiredKeys(node.keyFile()).retire(node.isRunning());
+        NodeKeys.generate().write(node.keyFile());
+    }
+
+    private void payThrough(int id) {
+        Action payment = network.nextPayment();
+        assertThat(network.insist(id, node -> node.submit(payment))
+                        .join()
+                        .outcome()
+                        .verdict())
+                .isEqualTo(Verdict.DONE);
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(100);
+        }
+    }
+}
