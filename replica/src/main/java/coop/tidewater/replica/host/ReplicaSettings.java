@@ -2,7 +2,6 @@ package coop.tidewater.replica.host;
 
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.create.DoubleSignGuard;
 import java.util.function.IntFunction;
 
 /**
@@ -17,10 +16,12 @@ public record ReplicaSettings(
         ReplayLimit replayLimit,
         long mempoolBytes,
         int listeningMillis) {
+    /** Time for a running copy to take back the links that this one has taken from it, and to sign again. It may wait 6 s before it dials. */
+    public static final int LISTENING_MILLIS = 15_000;
 
     public ReplicaSettings(
             IntFunction<Rules> rules, IntFunction<Pace> pace, ReplayLimit replayLimit, long mempoolBytes) {
-        this(rules, pace, replayLimit, mempoolBytes, DoubleSignGuard.LISTENING_MILLIS);
+        this(rules, pace, replayLimit, mempoolBytes, LISTENING_MILLIS);
     }
 
     public static ReplicaSettings standard(

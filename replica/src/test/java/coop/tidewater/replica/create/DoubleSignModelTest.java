@@ -8,6 +8,7 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.create.DoubleSignGuard.Situation;
+import coop.tidewater.replica.host.ReplicaSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -314,7 +315,7 @@ class DoubleSignModelTest {
                     SUPERMAJORITY,
                     remembersItsEpoch(node),
                     logged == NONE ? null : new EventRef(new Slot(0, logged, 0), Hash.ZERO),
-                    DoubleSignGuard.LISTENING_MILLIS);
+                    ReplicaSettings.LISTENING_MILLIS);
             for (int peer = 1; peer <= node.answers; peer++) {
                 guard.answered(peer, node.highestAnswer, 0);
             }
