@@ -12,10 +12,10 @@
 | Demand a whole event log | A machine whose mainboard died has one |
 | Let the note lapse after some minutes | One more guess |
 
-**Tests.** `KeyChoiceTest.norThoseThatWereRetiredWhileItWasStopped` and `norThoseOnWhichItHasHalted`, seen to fail without the fix. The first replaces an expected failure on real nodes. The other two cases about keys left `RecoveryTest` for `FormerKeysTest`, where the network stands still while a node is away, so no timing decides what its peers hold.
+**Tests.** `KeyChoiceTest.norThoseThatWereRetiredWhileItWasStopped` and `norThoseOnWhichItHasHalted`, seen to fail without the fix. The first replaces an expected failure on real nodes. The other two cases about keys left `RecoveryTest` for `KeysBeforeTheVoteTest`, where the network stands still while a node is away, so no timing decides what its peers hold.
 
 **Cost.** It takes back a part of the fix of [operate3-3](bug-operate3-3-a-restart-before-the-vote-on-new-keys.md). A node whose new keys were made while it was stopped waits for the vote, as in version 2, unless `node.conf` names the old file. So does one that only an older release has run, and the command says so in both cases.
 
-**A lead that was no bug.** A clone that tries the old keys does not halt. It gives them up at the original's first event, and waits with the new ones (`FormerKeysTest`).
+**A lead that was no bug.** A clone that tries the old keys does not halt. It gives them up at the original's first event, and waits with the new ones (`KeysBeforeTheVoteTest`).
 
 **What stays.** A machine that was running on the old keys when the new ones were made goes back to them at each start. If its seat has moved meanwhile to a spare that is silent, nothing tells it so. The spare then [halts when it returns](bug-attack5-2-a-copy-from-a-backup-signed.md).

@@ -11,6 +11,6 @@
 
 Once its roster seats the new keys, the node starts again with them by itself. When it may take former keys is in [attack3-2](bug-attack3-2-a-copy-took-the-old-key.md).
 
-**Tests.** `RecoveryTest.nodesThatRestartBeforeTheVote…`, seen to fail without the fix, and `KeyChoiceTest`. The tester's script passes with and without its trigger. A copy of it that also held both votes ended with four nodes ready and both old keys destroyed.
+**Tests.** `KeysBeforeTheVoteTest.nodesThatRestartBeforeTheVote…`, seen to fail without the fix, and `KeyChoiceTest`. The tester's script passes with and without its trigger. A copy of it that also held both votes ended with four nodes ready and both old keys destroyed.
 
 **Cost.** Such a restart takes 10 s longer. A rescue in that time needs the old file named in `node.conf`, and says so.
