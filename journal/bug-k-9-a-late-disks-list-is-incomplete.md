@@ -2,7 +2,7 @@
 
 **Found by** reading rescue-26. A node that follows its peers' blocks has no events for them, and syncs its ledger only every 16 blocks or more. If it loses power and a rescue then gives those blocks up, `commons rescue given-up` lacks the last of them, though the node gave receipts from them. A log of version 1 is not read for the list either.
 
-**Fix.** A block that was replayed from a peer, and has positions, is synced before any reader sees it. The first form synced it together with its posts' texts, under the readers' lock, where a slow disk would have held up every read. The texts now follow unsynced, since the block's signers have them.
+**Fix.** A block that was replayed from a peer, and has positions, is synced before any reader sees it. The first form synced it together with its posts' texts, under the readers' lock, where a slow disk would have held up every read. The second let the texts follow unsynced, which [lost some](bug-operate5-1-a-second-outage-lost-texts.md).
 
 **Test.** `BeyondTheFaultModelTest.aFetchedBlockThatGaveAReceiptOutlastsALossOfPower`, which was expected to fail until then.
 

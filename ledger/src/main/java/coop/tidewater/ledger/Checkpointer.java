@@ -40,10 +40,13 @@ final class Checkpointer {
         this.manifest = shelve();
     }
 
-    /** For a block that is to be synced before it is published. Not with its posts' texts, or readers would wait for the disk. Its signers have those. */
+    /** For a block that is to be synced before it is published. Its texts go with it, since no start looks for those of a saved block in the log. */
     void saveAhead(CertifiedHeader block, BlockMaker.Link link) {
         var batch = new Batch();
         History.save(block, link, batch);
+        batch.add(state.posts()
+                .uncertifiedBodies(
+                        block.header().height() - state.anchor().header().height() - 1));
         disk.submit(batch);
         savedAheadHeight = block.header().height();
     }

@@ -3,12 +3,16 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Query;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +36,32 @@ class BeyondTheFaultModelTest {
         disk.losePower();
 
         assertThat(open(disk).receipt(payment)).isPresent();
+    }
+
+    @Test
+    void soDoTheTextsThatItsNodeHadInItsOwnLog() {
+        MemoryStore disk = town.founded.copy();
+        Ledger signer = open(disk);
+        var waiting = new ArrayDeque<CertifiedHeader>();
+        var posts = new ArrayList<Long>();
+        for (byte height = 1; height <= 3; height++) {
+            Action post = town.action(1, Operation.Publish.of(Town.COMMONS, new byte[] {height}));
+            posts.add(town.order(ledger, post).outcome(0).created().orElseThrow());
+            Block block = ledger.blocks(height, 0).getFirst();
+            Event logged = town.event(ledger.committee(), 0, 0, post.toItem());
+            signer.begin(new BlockToReplay(block, List.of(logged))).finish();
+            waiting.add(block.certified());
+        }
+        signer.certify(waiting.remove(), waiting);
+
+        disk.losePower();
+
+        Ledger reopened = open(disk);
+        assertThat(posts)
+                .extracting(post -> (int) Town.read(reopened, new Query.OfPost(post))
+                        .orElseThrow()
+                        .text()[0])
+                .containsExactly(1, 2, 3);
     }
 
     @Test

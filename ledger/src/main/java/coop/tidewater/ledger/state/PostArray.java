@@ -211,6 +211,15 @@ public final class PostArray implements Records.Posts {
         pageTree.undoNewest();
     }
 
+    /** Of the block that follows so many other uncertified ones. */
+    public Run uncertifiedBodies(long earlierBlocks) {
+        return uncertifiedNewestFirst.reversed().stream()
+                .skip(earlierBlocks)
+                .findFirst()
+                .orElseThrow()
+                .bodies;
+    }
+
     // Certified posts
 
     void certifyOldest(long height, Batch withBlock, Batch atCheckpoint) {
