@@ -48,6 +48,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -948,6 +949,18 @@ class RescuePlansTest {
     /** The missing disks turn up, and a day later the others go on in the epoch that had stopped. */
     @Test
     void norInThatOfARescueThatWasGivenUp() throws Exception {
+        runUntilItIsGone(lockOfAPlanDaysAhead(-1), ALL);
+    }
+
+    @Test
+    void norIfAFastClockHadDatedItsPlan() throws Exception {
+        Path lock = lockOfAPlanDaysAhead(400);
+        Files.setLastModifiedTime(lock, FileTime.from(Instant.now().minus(Duration.ofDays(1))));
+
+        runUntilItIsGone(lock, ALL);
+    }
+
+    private Path lockOfAPlanDaysAhead(int days) throws Exception {
         Folders.delete(folder.resolve("net"));
         copy(folder.resolve("sound"), folder.resolve("net"));
         for (int id : ALL) {
@@ -955,13 +968,12 @@ class RescuePlansTest {
                 rescue.offer();
             }
         }
-        try (Rescue rescue = daysAhead(-1, BEST, said -> plan = lastWord(said))) {
+        try (Rescue rescue = daysAhead(days, BEST, said -> plan = lastWord(said))) {
             rescue.plan(Set.of());
         }
         each("endorse", ALL);
         each("lock", LIAR);
-
-        runUntilItIsGone(node(LIAR).data().resolve("rescue-lock"), ALL);
+        return node(LIAR).data().resolve("rescue-lock");
     }
 
     private void runUntilItIsGone(Path lock, int... ids) throws InterruptedException {

@@ -112,7 +112,7 @@ final class Sockets implements Connections {
                         data, host::status, () -> ledger.certified().header().timeMillis())
                 .start());
         config.foundingState().ifPresent(folder -> sweeper.also(new FoundingSweeper(folder, ledger)));
-        sweeper.also(new LockSweeper(data, ledger));
+        sweeper.also(new LockSweeper(data, ledger, host::status));
         GivenUpSweeper.of(config.dataFolder(), ledger, new ListedArchives(ledger, host.archivePasses()), host::status)
                 .forEach(sweeper::also);
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));

@@ -363,6 +363,10 @@ public final class DataFolder implements Closeable {
         write(file.fileName, Checksum.added(contents));
     }
 
+    public long writtenMillis(RescueFile file) throws IOException {
+        return Files.getLastModifiedTime(folder.resolve(file.fileName)).toMillis();
+    }
+
     public void remove(RescueFile file) throws IOException {
         remove(file.fileName);
     }

@@ -6,10 +6,12 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.block.BlockHeader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Removes a rescue's lock from a running node once it binds no more, since the plan in it holds texts that may be erased. */
 public final class LockSweeper implements Runnable {
@@ -23,14 +25,24 @@ public final class LockSweeper implements Runnable {
 
     private final DataFolder data;
     private final Ledger ledger;
+    private final Supplier<NodeStatus> status;
+    private final long startMillis = System.currentTimeMillis();
 
     /** No lock is written while the node runs, so the file is read only at first, and when one of these is passed. */
     private long lockedEpoch = -1;
 
     private long dueMillis;
+
+    /**
+     * A plan's date may be far ahead, so a node that serves goes by when it wrote the lock, or by its start if that is earlier.
+     * A supermajority has then run since, whatever the clocks say.
+     */
+    private long dueIfServingMillis = Long.MAX_VALUE;
+
     private boolean isFailing;
 
-    public LockSweeper(DataFolder data, Ledger ledger) {
+    public LockSweeper(DataFolder data, Ledger ledger, Supplier<NodeStatus> status) {
+        this.status = status;
         this.data = data;
         this.ledger = ledger;
     }
@@ -52,6 +64,11 @@ public final class LockSweeper implements Runnable {
             lockedEpoch = lock.map(held -> held.roster().epoch()).orElse(Long.MAX_VALUE);
             dueMillis =
                     lock.map(held -> held.plan().timeMillis() + MARGIN_MILLIS).orElse(Long.MAX_VALUE);
+            dueIfServingMillis = Long.MAX_VALUE;
+            if (lock.isPresent()) {
+                dueIfServingMillis =
+                        Math.min(data.writtenMillis(DataFolder.RescueFile.LOCK), startMillis) + MARGIN_MILLIS;
+            }
             if (isDue(newest)) {
                 data.remove(DataFolder.RescueFile.LOCK);
             }
@@ -64,6 +81,8 @@ public final class LockSweeper implements Runnable {
     }
 
     private boolean isDue(BlockHeader newest) {
-        return newest.nextEpoch() > lockedEpoch || newest.timeMillis() > dueMillis;
+        return newest.nextEpoch() > lockedEpoch
+                || newest.timeMillis() > dueMillis
+                || (newest.timeMillis() > dueIfServingMillis && status.get().isServing());
     }
 }
