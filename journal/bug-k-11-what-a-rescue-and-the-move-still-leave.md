@@ -3,7 +3,8 @@
 All five were found by reading the journal.
 
 **k-11. The page lists only 500 lost lines, and an outbox resends only about 200 lost actions.** The outbox is mended. Its one note was written anew for each receipt, and so dropped the oldest. It now moves them to pages, and after a rescue reads those back to the first that has a receipt which still holds.
-That takes about 1 kB for each action, for good. `web/test/receipt-book.test.ts` was seen to fail without it. The page still keeps 500 lines of the statement, so it cannot name older payments *to* the member that were lost.
+That takes about 1 kB for each action, for good. `web/test/receipt-book.test.ts` was seen to fail without it. The page kept only its newest 500 lines, and fewer after a gap. It now files every line that it fetches in the browser's database, at about 0.5 kB each,
+and compares all of those with the new history. Carol's part of `web/browser/rescue.test.ts` shows it.
 
 **k-10** has [its own entry](bug-k-10-lines-behind-a-gap.md).
 

@@ -3,7 +3,7 @@ import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
 import { FolderStore } from "../src/folder-store.ts";
-import { type Operation, Outbox, queries } from "../src/index.ts";
+import { type Operation, Outbox, PaymentRun, payRun, queries } from "../src/index.ts";
 import { type Network, test } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 
@@ -50,7 +50,16 @@ test("an open page and a closed one both say which payments a rescue has undone,
   await network.skipDays(0, () => cpSync(join(dataOf(network, 0), "ledger"), backup, { recursive: true }));
 
   const carol = network.member("carol");
+  await carol.act({ kind: "transfer", recipient: 3n, amount: 77n });
   await Promise.all(Array.from({ length: 20 }, () => carol.act({ kind: "transfer", recipient: 3n, amount: 1n })));
+  // Her page has shown these, and then more lines than it keeps at hand.
+  const carols = await Person.arrive(browser, network, { key: "carol" });
+  await expect(carols.statement.first()).toContainText("−1");
+  const rows = Array.from({ length: 600 }, (_, row) => ({ recipient: 3n, amount: row < 599 ? 1n : 2n }));
+  await payRun(carol, new PaymentRun("Many", rows));
+  await carols.page.reload();
+  await expect(carols.statement.first()).toContainText("−2");
+  await carols.page.goto("about:blank");
   await alice.pay("1-95", 700);
   await expect(alice.log).toContainText("Saved");
   const lost = await alice.download(/Download receipt/, "last");
@@ -75,6 +84,10 @@ test("an open page and a closed one both say which payments a rescue has undone,
   await expect(await bob.check(lost)).toContainText("rescue");
   await expect(bob.page.getByTestId("finding")).not.toContainText("Valid");
   await expect(await bob.check(kept)).toContainText("Valid");
+
+  await carols.page.goto(String(network.urls[0]));
+  await expect(carols.card("Undone by a rescue").getByRole("listitem").last()).toContainText("77 credits");
+  await carols.page.goto("about:blank");
 
   await alice.returnAfter(network.aheadMillis);
   await expect(alice.log).toContainText("Not done: Pay 700 credits");
@@ -139,8 +152,8 @@ test("an outbox sends a lost action again only if all that it names is older tha
   expect(await network.commons("balance", "erin")).toContain("has 0 credits");
   expect(await network.commons("space", "read", "0")).toContain("Welcome, erin");
 
-  const later = network.member("bob");
-  await later.act(toErin.operation);
+  bob.reserve(toErin);
+  await bob.act(toErin.operation);
   await network.commons("pay", "erin", "1", "--as", "alice");
-  await expect.poll(() => network.commons("balance", "erin")).toContain("has 10 credits");
+  expect(await network.commons("balance", "erin")).toContain("has 10 credits");
 });

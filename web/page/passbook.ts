@@ -27,6 +27,10 @@ const MAX_STORED_ROWS = 500;
 const ROWS_AT_ONCE = 100;
 
 const linesIn = (hex: string) => walkPage(decode(LinePage, fromHex(hex))).lines;
+const newestFirst = (pages: readonly string[]) =>
+  [...new Set(pages)]
+    .flatMap((hex) => linesIn(hex).map(({ line }) => ({ hex, line })))
+    .sort((one, other) => Number(other.line.time - one.line.time || other.line.position - one.line.position));
 const hexOf = (rows: readonly StatementRow[]) => toHex(LinePage.encode(pageOf(rows)));
 
 /** An account's balance and its newest lines, without a gap. Nothing gets in here without its proof. */
@@ -44,6 +48,7 @@ export class Passbook {
   #branch: string | undefined;
   /** Those of an earlier branch, until they have been compared with this one's. */
   #rowsInDoubt: readonly StatementRow[] = [];
+  #branchInDoubt: string | undefined;
   #isCatchingUp = false;
   #keeping = Promise.resolve<unknown>(undefined);
 
@@ -54,7 +59,7 @@ export class Passbook {
   ) {
     const [closing, page, branch] = shelf.get("rows")?.split(" ") ?? [];
     this.#branch = branch;
-    this.#loadGivenUp();
+    this.#loadGivenUp().catch(() => {});
     let balance = BigInt(closing ?? 0);
     this.rows.value = (page ? linesIn(page) : []).map((linked) => {
       balance -= changeOf(linked.line);
@@ -123,38 +128,44 @@ export class Passbook {
 
   async forgetGivenUp(): Promise<void> {
     await this.shelf.within("given-up").clear();
-    this.#loadGivenUp();
+    await this.#loadGivenUp();
   }
 
-  #loadGivenUp(): void {
-    this.givenUp.value = this.shelf
-      .within("given-up")
-      .values()
-      .flatMap(linesIn)
-      .map(({ line }) => line);
+  /** An earlier release kept them among the shelf's facts. */
+  async #loadGivenUp(): Promise<void> {
+    const kept = this.shelf.within("given-up");
+    this.givenUp.value = newestFirst([...kept.values(), ...(await kept.allFiled())]).map(({ line }) => line);
+  }
+
+  /** Every line that it has shown of that branch, each as a page of its own. After a rescue nobody else may have them. */
+  #shownOf(branch: string | undefined): Shelf {
+    return this.shelf.within(`shown/${branch}`);
   }
 
   #leaveBranch(): void {
+    if (this.rows.value.length > 0) [this.#rowsInDoubt, this.#branchInDoubt] = [this.rows.value, this.#branch];
     this.#branch = this.connection.branch.peek();
-    if (this.rows.value.length > 0) this.#rowsInDoubt = this.rows.value;
     this.reading.value = undefined;
     this.rows.value = [];
   }
 
   /** A line vouches for all before it, so the newest one that both branches have is where they part. */
   async #compareBranches(record: Account | undefined): Promise<void> {
-    const old = this.#rowsInDoubt;
-    const places = new Map(old.map((row, place) => [hexOf([row]), place]));
-    const { time: from, position } = (old.at(-1) as StatementRow).line;
+    const shown = this.#shownOf(this.#branchInDoubt);
+    const old = newestFirst([...this.#rowsInDoubt.map((row) => hexOf([row])), ...(await shown.allFiled())]);
+    const pages = old.map(({ hex }) => hex);
+    const places = new Map(pages.map((hex, place) => [hex, place]));
+    const { time: from, position } = (old.at(-1) as { line: Line }).line;
     const { client, once } = this.connection;
     let shared: number | undefined;
     for await (const page of record ? rowsBefore(client, this.account, record, { from, ...once }) : []) {
       for (const row of page) shared ??= places.get(hexOf([row]));
       if (shared !== undefined || page.some(({ line }) => line.position <= position)) break;
     }
-    const lost = old.slice(0, shared);
-    if (lost[0]) await this.shelf.keep(`given-up/${toHex(walkPage(pageOf(lost.slice(-1))).end.head)}`, hexOf(lost));
-    this.#loadGivenUp();
+    await this.shelf.within("given-up").fileAll(pages.slice(0, shared));
+    await this.#shownOf(this.#branch).fileAll(pages.slice(shared ?? pages.length));
+    if (this.#branchInDoubt !== this.#branch) await shown.clear();
+    await this.#loadGivenUp();
     this.#rowsInDoubt = [];
     this.shelf.remove("rows");
   }
@@ -185,6 +196,7 @@ export class Passbook {
   async #rowsBefore(footing: Footing, known?: StatementRow): Promise<StatementRow[]> {
     const wanted = { from: known ? known.line.time : 0n, count: BigInt(ROWS_AT_ONCE), ...this.connection.once };
     const rows: StatementRow[] = [];
+    const shown = this.#shownOf(this.#branch);
     try {
       for await (const page of rowsBefore(this.connection.client, this.account, footing, wanted)) {
         rows.push(...page.filter(({ line }) => line.position > (known?.line.position ?? 0n)));
@@ -194,6 +206,7 @@ export class Passbook {
       // The older ones may be in an archive that is away. Those that came are proved all the same.
       if (rows.length === 0) throw error;
     }
+    await ifSoon(shown.fileAll(rows.map((row) => hexOf([row]))));
     return rows;
   }
 }

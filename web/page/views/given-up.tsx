@@ -36,7 +36,7 @@ export function GivenUp({ session }: { session: Session }) {
           </li>
         ))}
       </ul>
-      <p class="faint">These are the ones that this browser had kept.</p>
+      <p class="faint">These are the ones that this browser had shown.</p>
       <ConfirmedForm button="I have dealt with them" quiet review={forget} />
     </Card>
   );
