@@ -14,8 +14,9 @@ Three were too few: a dead node's old clock counts for four rounds, and with the
 
 **Cost.** After a stall one to three of a node's events are empty, or six if it has restarted. Six after every start left a backlog that failed `ReturnIntoAnOverloadTest`.
 
-**Left.** [core4-1](bug-core4-1-late-ballots-in-slow-rounds.md) has since closed the gap for ballots whose carrier has a right clock. A Byzantine node can still date its event back, and put a late action into the round that stalled.
+**A lying carrier.** [core4-1](bug-core4-1-late-ballots-in-slow-rounds.md) has since closed the gap for ballots whose carrier has a right clock. A Byzantine node could still date its event back. From version 3 a ballot therefore also waits if the poll was closed by the clock of the round's judge,
+which descends from every event of the block. `MembersVotesTest.norIfItsCarrierLiesAboutTheTime` was seen to fail without that. A judge with a fast clock can now put off its block's ballots, which are then carried again.
 
-No rule of the ledger can stop that. Let an honest node make the same event before the close, and be cut off with it until the outage ends. The block then orders the very same events, and so does one of a network that had no outage at all, in which the ballot must count.
-Only events that descend from the carrier's show the outage. The judge is one, but may be a liar's too. To take a block's time from the next round's events would change the ordering rule, and make every receipt a round later. That was not built.
-`MembersVotesTest.norIfItsCarrierLiesAboutTheTime` is expected to fail.
+**Left.** The attack still works if the lottery makes a liar the judge of the round that stalled, as `norIfThatLiarIsTheRoundsJudge` shows, which is expected to fail.
+No rule that reads only a block's events can stop that. A network that had no outage can order the very same events before the close, and there the ballot must count.
+Later events would show the outage, but nodes agree on those only a round later, so every receipt would wait for that. It was not built.
