@@ -13,5 +13,6 @@ is what a rescue does. Nothing is lost: `MoveTest.ifItFailsBeforeItHasGivenThemT
 
 **k-61. A client whose roster has mostly retired needs the restart's hash from a person.** What it is shown is just what the retired keys could forge, so any rule that follows it by itself would follow them too. The
 same holds where the lost branch's clocks ran ahead: an abandoned restart stays certified, and only time tells the two apart. That client goes over once the true history has passed the time that it saw.
+`RescuedClientTest.aClientWhoseRosterHasMostlyRetired…` is expected to fail.
 
 **k-55. The move paused for up to 81 s on starved machines.** That is a matter of speed, and was not measured again.

@@ -7,4 +7,4 @@ A liar could run a counter up to its end. A date may instead be up to a thousand
 
 **Tests.** `RescuePlansTest.butItCanTakePartOnceItsClockIsRight`, which was expected to fail until then, and `aLiarCannotUseUpTheDates`. `aNodeWhoseClockWasFast…` again ends with all four nodes in the rescue, as it did in version 1. It now hides the dates from the planner, to get the plan that must be refused.
 
-**Left.** A lying planner can take a node with a fast clock to that clock's limit, so that it must wait or be left out. Whoever can write to the folder can hide files, as a network can drop messages.
+**Left.** A lying planner can take a node with a fast clock to that clock's limit, so that it must wait or be left out. `evenIfThatPlanWasDatedAThousandYearsAhead` is expected to fail. Whoever can write to the folder can hide files, as a network can drop messages.

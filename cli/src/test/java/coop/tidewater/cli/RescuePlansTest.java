@@ -498,6 +498,17 @@ class RescuePlansTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "bug-k-58: a lying planner has taken it to its clock's limit",
+            withExceptions = AssertionError.class)
+    void evenIfThatPlanWasDatedAThousandYearsAhead() throws IOException {
+        endorseTomorrowWithoutTheStaleNode(
+                (int) ChronoUnit.MILLENNIA.getDuration().toDays() + 1);
+
+        assertThat(rescueBy(BEST, STALE, EMPTIED, LIAR)).contains("Start the node.");
+    }
+
+    @Test
     void aLiarCannotUseUpTheDates() throws IOException {
         long lastMillis =
                 System.currentTimeMillis() + ChronoUnit.MILLENNIA.getDuration().toMillis() - 1;
@@ -513,8 +524,12 @@ class RescuePlansTest {
     }
 
     private void endorseTomorrowsPlanWithoutTheStaleNode() throws IOException {
+        endorseTomorrowWithoutTheStaleNode(1);
+    }
+
+    private void endorseTomorrowWithoutTheStaleNode(int plansDaysAhead) throws IOException {
         each("offer", EMPTIED, BEST, LIAR);
-        try (Rescue rescue = daysAhead(1, LIAR, said -> plan = lastWord(said))) {
+        try (Rescue rescue = daysAhead(plansDaysAhead, LIAR, said -> plan = lastWord(said))) {
             rescue.plan(Set.of(STALE));
         }
         for (int id : List.of(EMPTIED, LIAR)) {
