@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +22,35 @@ final class EventCheck {
     final long rank;
     volatile boolean isTrusted;
     volatile @Nullable Thread owner;
-    volatile @Nullable CheckedEvent verdicts;
+    volatile @Nullable Supplier<CheckedEvent> verdicts;
 
+    private final boolean staysDecoded;
     private final Runnable ifGood;
     private final Consumer<CheckedEvent> whenChecked;
 
     /** So many of its first actions have been checked, and are good. */
     private volatile int goodActions;
 
-    EventCheck(Event event, Committee committee, long rank, Runnable ifGood, Consumer<CheckedEvent> whenChecked) {
+    EventCheck(
+            Event event,
+            Committee committee,
+            long rank,
+            boolean staysDecoded,
+            Runnable ifGood,
+            Consumer<CheckedEvent> whenChecked) {
         this.event = event;
         this.committee = committee;
         this.rank = rank;
+        this.staysDecoded = staysDecoded;
         this.ifGood = ifGood;
         this.whenChecked = whenChecked;
+    }
+
+    private Supplier<CheckedEvent> decodingWithout(BitSet forged) {
+        return () -> {
+            var place = new AtomicInteger();
+            return CheckedEvent.of(event, committee, _ -> !forged.get(place.getAndIncrement()));
+        };
     }
 
     /** The owner's work on it, for as long as it stays the owner. */
@@ -84,11 +100,9 @@ final class EventCheck {
             for (; judged < ifAllAreGood.actions().size(); judged++) {
                 forged.set(judged, !onTrust.test(ifAllAreGood.actions().get(judged)));
             }
-            var place = new AtomicInteger();
-            CheckedEvent checked = forged.isEmpty()
-                    ? ifAllAreGood
-                    : CheckedEvent.of(event, committee, _ -> !forged.get(place.getAndIncrement()));
-            verdicts = checked;
+            CheckedEvent checked =
+                    forged.isEmpty() ? ifAllAreGood : decodingWithout(forged).get();
+            verdicts = staysDecoded ? () -> checked : decodingWithout(forged);
             // A node vouches only for what it has checked itself, or liars' words would count twice.
             if (!isTrusted && checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
                 ifGood.run();

@@ -158,9 +158,12 @@ public final class Node implements AutoCloseable {
         keep(connections).open();
 
         int helpers = Math.max(1, platform.cores() - 2);
+        // On the log's thread, so that what waits to be spilled is bounded by the log's backlog.
+        Executor logThread = threads.start("log");
+        var spill = new PayloadSpill(data.spilledPayloads(), PayloadSpill.HEAP_BYTES, logThread);
         var log = new LogWriter(
                 recovery.log(),
-                threads.start("log"),
+                logThread,
                 threads::isStopped,
                 mark -> loop.post(replica -> replica.synced(mark)),
                 lastSigned,
@@ -195,6 +198,7 @@ public final class Node implements AutoCloseable {
                 history,
                 threads.start("tickets"),
                 log,
+                spill,
                 signatures,
                 applier,
                 notary,
@@ -236,6 +240,8 @@ public final class Node implements AutoCloseable {
         running = new Running(replica, effects, spotChecker);
         history.start(running.replica());
         loop.visitOften(core -> core.ledgerIsAt(ledger.writeUnderWay()));
+        loop.visitOften(
+                core -> spill.prunedBelow(core.roster().epoch(), core.graph().floor()));
         connections.serve();
         stopwatch.report();
     }

@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -41,10 +42,8 @@ final class SignaturePool {
     /** A batch has a fixed cost of some thirty signatures, and its vouch waits for an event anyway. So it gathers for so many turns. */
     private static final int TURNS_PER_BATCH = 3;
 
-    private record RoundOf(long epoch, long round) {
-        static final Comparator<RoundOf> ORDER =
-                Comparator.comparingLong(RoundOf::epoch).thenComparingLong(RoundOf::round);
-    }
+    /** Decoded, a payload takes four times its bytes. Beyond so many, as in an election that stays open, only verdicts are kept. */
+    static final int DECODED_PAYLOAD_BYTES = 64 << 20;
 
     private record Repute(boolean isTrusted, boolean isDoubted) {
         Repute with(Repute other) {
@@ -64,6 +63,8 @@ final class SignaturePool {
     private final Crew humble;
     /** Only events that the graph holds, so the graph's limits are this map's. */
     private final Map<EventRef, EventCheck> checks = new ConcurrentHashMap<>();
+
+    private final AtomicLong payloadBytes = new AtomicLong();
 
     /** Kept for as long as the graph keeps the event, since an alarm may come after it was applied. */
     private final NavigableMap<RoundOf, Map<EventRef, Repute>> reputes = new ConcurrentSkipListMap<>(RoundOf.ORDER);
@@ -104,14 +105,24 @@ final class SignaturePool {
 
     void check(Event event, Committee committee, long rank, Runnable ifGood) {
         gatheringNanos = GATHERING_NANOS_PER_SEAT * committee.roster().size();
-        var check = new EventCheck(event, committee, rank, ifGood, whenChecked);
+        var check = newCheck(event, committee, rank, ifGood);
         waitingItems.addAndGet(event.payload().count());
         waiting.add(check);
         if (checks.putIfAbsent(event.ref(), check) == null) {
             offer(ranked, check);
         } else {
-            stopWaiting(check);
+            letGo(check);
         }
+    }
+
+    private EventCheck newCheck(Event event, Committee committee, long rank, Runnable ifGood) {
+        boolean staysDecoded = payloadBytes.addAndGet(event.payload().sizeBytes()) <= DECODED_PAYLOAD_BYTES;
+        return new EventCheck(event, committee, rank, staysDecoded, ifGood, whenChecked);
+    }
+
+    private void letGo(EventCheck check) {
+        payloadBytes.addAndGet(-check.event.payload().sizeBytes());
+        stopWaiting(check);
     }
 
     private void stopWaiting(EventCheck check) {
@@ -122,8 +133,7 @@ final class SignaturePool {
 
     /** Only reads the actions, and checks a few. */
     void trust(Event event, Committee committee) {
-        EventCheck check =
-                checks.computeIfAbsent(event.ref(), _ -> new EventCheck(event, committee, 0, () -> {}, whenChecked));
+        EventCheck check = checks.computeIfAbsent(event.ref(), _ -> newCheck(event, committee, 0, () -> {}));
         check.isTrusted = true;
         stopWaiting(check);
         note(event, committee, new Repute(true, false));
@@ -305,7 +315,11 @@ final class SignaturePool {
 
     private CheckedEvent take(Event event, Committee committee) {
         EventCheck check = checks.remove(event.ref());
-        return check == null ? CheckedEvent.of(event, committee) : Objects.requireNonNull(check.verdicts);
+        if (check == null) {
+            return CheckedEvent.of(event, committee);
+        }
+        letGo(check);
+        return Objects.requireNonNull(check.verdicts).get();
     }
 
     /** Gives up on events of earlier epochs, and on those below this round. For the thread that calls finish. */
@@ -313,7 +327,7 @@ final class SignaturePool {
         for (EventCheck check : checks.values()) {
             if (check.event.epoch() < epoch || (check.event.epoch() == epoch && check.event.round() < round)) {
                 checks.remove(check.event.ref());
-                stopWaiting(check);
+                letGo(check);
             }
         }
         reputes.headMap(new RoundOf(epoch, round)).clear();

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Committee;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -198,6 +200,38 @@ class SignaturePoolTest {
         assertThat(spotChecker.checkedCount()).isZero();
     }
 
+    @Test
+    void beyondABoundItKeepsOnlyTheVerdictsAndDecodesAgain() {
+        var decoded = new ArrayList<CheckedEvent>();
+        var watched = new SignaturePool(
+                NETWORK, Ed25519Verifier.ONE_BY_ONE, spotChecker, turns::add, turns::add, 1, decoded::add);
+        Item good =
+                Action.sign(NETWORK, 0, KEY, 1, new Operation.Transfer(1, 1)).toItem();
+        Item forged =
+                Action.sign(Hash.ZERO, 0, KEY, 2, new Operation.Transfer(1, 1)).toItem();
+        IntPredicate staysDecoded = round -> {
+            Event event = eventOf(new Slot(1, round, 0), Payload.of(List.of(forged, good)));
+            watched.check(event, COMMITTEE, 0, () -> {});
+            takeAllTurns();
+            CheckedEvent applied = watched.finish(List.of(event), COMMITTEE).getFirst();
+            assertThat(applied.actions()).map(Action::toItem).containsExactly(good);
+            assertThat(applied.evidence()).hasSize(1);
+            decoded.getLast().actions().clear();
+            return applied.actions().isEmpty();
+        };
+        assertThat(staysDecoded).accepts(0);
+
+        Payload junk = Payload.of(Collections.nCopies(60, new Item(new byte[Item.MAX_BYTES])));
+        for (int round = 0; round <= SignaturePool.DECODED_PAYLOAD_BYTES / junk.sizeBytes(); round++) {
+            watched.check(eventOf(new Slot(0, round, 0), junk), COMMITTEE, 0, () -> {});
+        }
+        takeAllTurns();
+        assertThat(staysDecoded).rejects(1);
+
+        watched.forgetBelow(0, 100);
+        assertThat(staysDecoded).accepts(100);
+    }
+
     private CheckedEvent applyOnTrust(int creator, Hash signedFor, int actions) {
         Event event = eventOf(creator, signedFor, actions);
         pool.trust(event, COMMITTEE);
@@ -206,15 +240,12 @@ class SignaturePoolTest {
 
     private static Event eventOf(int creator, Hash signedFor, int actions) {
         Action action = Action.sign(signedFor, 0, KEY, 1, new Operation.Transfer(1, 1));
-        Payload payload = Payload.of(Collections.nCopies(actions, action.toItem()));
+        return eventOf(new Slot(creator, 0, 0), Payload.of(Collections.nCopies(actions, action.toItem())));
+    }
+
+    private static Event eventOf(Slot slot, Payload payload) {
         return Event.create(
-                NETWORK,
-                EpochId.first(NETWORK),
-                new Slot(creator, 0, 0),
-                List.of(),
-                1,
-                payload,
-                hash -> KEY.sign(hash.bytes()));
+                NETWORK, EpochId.first(NETWORK), slot, List.of(), 1, payload, hash -> KEY.sign(hash.bytes()));
     }
 
     private void takeAllTurns() {

@@ -252,6 +252,11 @@ public final class DataFolder implements Closeable {
         return folder.resolve(EVENTS);
     }
 
+    /** Such a file loses its name as soon as it is open. */
+    public Path spilledPayloads() {
+        return folder.resolve("spilled-payloads");
+    }
+
     /** This seat's shards of history. It may be a link to a cheaper disk. */
     public Path shards() {
         return folder.resolve("shards");

@@ -9,20 +9,37 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What an event carries: {@link Item}s, kept as the one array of bytes in which they travel. */
 public final class Payload {
     public static final int MAX_BYTES = 1 << 20;
     public static final Payload EMPTY = of(List.of());
 
-    private final byte[] bytes;
+    private volatile Supplier<byte[]> store;
+    private final int sizeBytes;
     private final int count;
     private final Hash hash;
 
     Payload(byte[] bytes, int count) {
-        this.bytes = bytes;
+        this.store = () -> bytes;
+        this.sizeBytes = bytes.length;
         this.count = count;
         this.hash = treeOver(bytes).root();
+    }
+
+    /** Lets go of its bytes. Whenever they are needed, they are read back from where the function has put them, and checked. */
+    public void moveTo(Function<byte[], Supplier<byte[]>> elsewhere) {
+        Hash checksum = Hash.of(store.get());
+        Supplier<byte[]> moved = elsewhere.apply(store.get());
+        store = () -> {
+            byte[] bytes = moved.get();
+            if (!Hash.of(bytes).equals(checksum)) {
+                throw new IllegalStateException("the disk gave back another payload than " + hash);
+            }
+            return bytes;
+        };
     }
 
     /**
@@ -46,6 +63,7 @@ public final class Payload {
 
     /** @param index of the first forged item, or of one before it */
     public Excerpt excerpt(int index) {
+        byte[] bytes = store.get();
         MerkleTree tree = treeOver(bytes);
         var in = new Decoder(bytes);
         for (int before = 0; before < index; before++) {
@@ -72,13 +90,13 @@ public final class Payload {
     }
 
     public void encode(Encoder out) {
-        out.bytes(bytes);
+        out.bytes(store.get());
     }
 
     /** Copies the items out, afresh at each call. */
     public List<Item> items() {
         var items = new ArrayList<Item>(count);
-        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+        for (var in = new Decoder(store.get()); in.remaining() > 0; ) {
             items.add(Item.decode(in));
         }
         return items;
@@ -86,6 +104,7 @@ public final class Payload {
 
     /** Each item's {@link Item#tag()}. */
     public long[] tags() {
+        byte[] bytes = store.get();
         var tags = new long[count];
         var in = new Decoder(bytes);
         for (int i = 0; i < count; i++) {
@@ -98,7 +117,7 @@ public final class Payload {
     /** How many of its items begin with this byte. */
     public int countOfKind(int kind) {
         int found = 0;
-        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+        for (var in = new Decoder(store.get()); in.remaining() > 0; ) {
             int length = in.varint(Item.MAX_BYTES);
             found += length > 0 && in.peek(0) == kind ? 1 : 0;
             in.skip(length);
@@ -115,7 +134,7 @@ public final class Payload {
     }
 
     public int sizeBytes() {
-        return bytes.length;
+        return sizeBytes;
     }
 
     public Hash hash() {

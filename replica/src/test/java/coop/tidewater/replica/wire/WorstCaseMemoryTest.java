@@ -7,10 +7,18 @@ import coop.tidewater.replica.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A calculation from the limits, and no attack. It counts only payloads, honest peers' allowances and the liars' buffers. */
+/** A calculation from the limits, and no attack. Liars can spend an allowance on made-up names, which stay on the heap. */
 class WorstCaseMemoryTest {
     /** The smallest heap that the manual advises, less its young generation. */
     private static final long ROOM_BYTES = 2L << 30;
+
+    private static final long DEFAULT_ROOM_BYTES = 3L << 30;
+
+    /** The bounds of the node's {@code PayloadSpill} and {@code SignaturePool}. */
+    private static final long PAYLOADS_ON_THE_HEAP_BYTES = (256 + 4 * 64) << 20;
+
+    /** Of backed forks and the names at the floor, among 300 seats. Journal 620. */
+    private static final long OTHER_FORKS_BYTES = 500_000_000;
 
     @Test
     void whatLiarsCanMakeANodeHoldFitsItsHeapAmong100() {
@@ -18,15 +26,23 @@ class WorstCaseMemoryTest {
     }
 
     @Test
+    void andTheDefaultHeapAmong300() {
+        assertThat(bytesAmong(300)).isLessThan(DEFAULT_ROOM_BYTES);
+    }
+
+    @Test
     @ExpectedToFail(value = "bug-k-64: the limits add up to more", withExceptions = AssertionError.class)
-    void andAmong300() {
+    void andTheSmallestHeapAmong300() {
         assertThat(bytesAmong(300)).isLessThan(ROOM_BYTES);
     }
 
     private static long bytesAmong(int seats) {
         long liars = Roster.tolerated(seats);
-        return (long) EventLimits.PAYLOAD_ROUNDS * seats * EventLimits.maxPayloadBytes(seats)
-                + (seats - 1 - liars) * liars * EventLimits.allowanceBytes(seats, 1)
+        long allowances = (seats - 1 - liars) * liars + liars * (liars - 1) / 2;
+        return PAYLOADS_ON_THE_HEAP_BYTES
+                + (long) EventLimits.PAYLOAD_ROUNDS * seats * EventLimits.emptyEventBytes(seats)
+                + allowances * EventLimits.allowanceBytes(seats, 1)
+                + OTHER_FORKS_BYTES
                 + liars * Math.max(Tuning.BUFFER_BYTES / seats, Tuning.MIN_SENDER_BUFFER_BYTES);
     }
 }
