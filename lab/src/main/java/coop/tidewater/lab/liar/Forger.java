@@ -47,8 +47,11 @@ final class Forger implements Middleman {
         }
     }
 
-    /** The signature stays well formed, so that it costs a whole check. */
+    /** The signature stays well formed, so that it costs a whole check. Another liar's item may be too short to have one. */
     static Item withBadSignature(Item action) {
+        if (action.bytes().length < Signature.BYTES) {
+            return action;
+        }
         byte[] bytes = action.bytes().clone();
         bytes[bytes.length - Signature.BYTES / 2] ^= 1;
         return new Item(bytes);
