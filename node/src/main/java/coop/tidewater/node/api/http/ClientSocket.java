@@ -231,6 +231,7 @@ public final class ClientSocket extends ChannelDuplexHandler implements ClientWi
 
     @Override
     public void channelInactive(ChannelHandlerContext unused) {
+        caller.close(); // Or it would keep its place, and its work would still be done.
         unread.forEach(ByteBuf::release);
         unread.clear();
         unreadBytes = 0;
