@@ -3,14 +3,17 @@ package coop.tidewater.cli;
 import coop.tidewater.cli.sheet.ClaimSheet;
 import coop.tidewater.cli.user.ClaimWords;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.OutboxWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
+import coop.tidewater.client.RentByHand;
 import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentName;
@@ -22,17 +25,20 @@ import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -193,22 +199,75 @@ final class ClaimCommands {
         if (left != null && (party.treasury == null || amount == null)) {
             throw new CommandException("--left is for a part that a treasury pays, so it needs an amount and --for");
         }
+        long recipient = party.acting.wallet().account(creditor);
+        LongFunction<Operation.PayRequest> paying = sum -> new Operation.PayRequest(
+                recipient, sum, ClaimReference.of(PaymentRun.normalised(name)), new ClaimCode(party.own(), 0).asMade());
         party.acting.perform(session -> {
             long sum = amount == null
-                    ? leftOf(name, party.dues(session, creditor), session)
+                    ? unfinished(party, paying, session)
+                            .orElseGet(() -> leftOf(name, party.dues(session, creditor), session))
                     : session.unit().parse(amount);
-            var payment = new Operation.PayRequest(
-                    party.acting.wallet().account(creditor),
-                    sum,
-                    ClaimReference.of(PaymentRun.normalised(name)),
-                    new ClaimCode(party.own(), 0).asMade());
             // All that is left cannot have been paid, though last month's rent was as much.
             session.outbox().heedOtherDevices(amount != null);
+            if (!party.acting.isBesideRent()) {
+                requireNotPaidByHand(name, party.dues(session, creditor), session);
+            }
+            Operation.PayRequest payment = paying.apply(sum);
             long before = left == null ? 0 : session.unit().parse(left);
             return party.treasury == null
                     ? payment
                     : new Operation.PayFrom(party.own(), payment, amount == null ? sum : before);
         });
+    }
+
+    /** What an interrupted command meant to pay. If that is done, nothing is left to work it out from. */
+    private static Optional<Long> unfinished(Party party, LongFunction<Operation.PayRequest> paying, Session session) {
+        long signer = party.acting.signersAccount();
+        try {
+            return session.outbox().folder().pending(action -> action.signer() == signer).stream()
+                    .flatMap(action -> switch (action.operation()) {
+                        case Operation.PayRequest own -> Stream.of(own);
+                        case Operation.PayFrom all
+                        when all.left() == all.invoice().amount() -> Stream.of(all.invoice());
+                        default -> Stream.<Operation.PayRequest>empty();
+                    })
+                    .filter(payment -> payment.equals(paying.apply(payment.amount())))
+                    .map(Operation.PayRequest::amount)
+                    .findFirst();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** As before a collection. What bears the rent's own name has gone to it, whether or not its mandate has ended. */
+    private static void requireNotPaidByHand(String name, Dues dues, Session session) {
+        List<Due> months = dues.owedBy().stream()
+                .filter(due -> due.key().isOfRent() && isCalled(name, due))
+                .toList();
+        if (months.isEmpty()) {
+            return;
+        }
+        Due oldest = months.getFirst();
+        var rents = new ArrayList<>(dues.landlords().getOrDefault(oldest.creditor(), List.of()));
+        rents.add(new Tenancy(
+                oldest.claim().name(), oldest.claim().amount(), oldest.key().month(), false, true));
+        List<Operation.Collect> all = months.stream()
+                .map(due -> new Operation.Collect(
+                        due.debtor(),
+                        due.claim().name(),
+                        due.creditor(),
+                        due.claim().left(),
+                        due.key().month()))
+                .toList();
+        var byHand =
+                new RentByHand(session.client(), oldest.debtor(), oldest.key().month());
+        byHand.readNewLines();
+        byHand.openReferencesFor(all);
+        for (Operation.Collect month : all) {
+            byHand.lookalikeOf(month, month.month().orElseThrow(), () -> rents).ifPresent(line -> {
+                throw new CommandException(OutboxWords.looksPaid(month, line, session.unit()));
+            });
+        }
     }
 
     /** Not of an invoice that is only offered, whose amount the member may never have seen. */

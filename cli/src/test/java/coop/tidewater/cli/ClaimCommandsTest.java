@@ -3,6 +3,9 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.protocol.action.Action;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -88,6 +92,33 @@ class ClaimCommandsTest {
                     + YearMonth.now(ZoneId.systemDefault()).plusMonths(1));
 
             assertThat(network.succeeds("mandate collect alice --as bob")).contains("70 credits");
+        }
+    }
+
+    @Test
+    void payingWhatIsOwedNoticesARentThatWasPaidByHand(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, false)) {
+            network.succeeds("mandate monthly Rent bob 100 --as alice");
+            network.succeeds("pay bob 100 --reference Flat --beside-rent --as alice");
+
+            assertThat(network.fails("claim pay bob Rent --as alice")).contains("a second time");
+            network.succeeds("claim pay bob Rent --beside-rent --as alice");
+        }
+    }
+
+    @Test
+    void aRepeatFinishesAPaymentOfAllThatWasLeft(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, false);
+                var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            network.succeeds("mandate monthly Rent bob 100 --as alice");
+            String signed = network.succeeds("claim pay bob Rent --sign-only --as alice")
+                    .strip();
+            Action action = Action.of(HexFormat.of().parseHex(signed));
+            Files.writeString(
+                    new Outbox(client, network.wallet().path()).folder().fileOf(action), signed + "\n");
+            long position = client.submit(action).join().position();
+
+            assertThat(network.fails("claim pay bob Rent --as alice")).contains("Position " + position + ":");
         }
     }
 

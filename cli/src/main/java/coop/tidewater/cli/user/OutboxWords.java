@@ -16,7 +16,7 @@ import coop.tidewater.protocol.statement.StatementLine;
 import java.util.function.Supplier;
 
 /** Says why a command has no receipt, and which command helps. */
-record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
+public record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
     private static final String SIGNED_BEFORE = "nothing was signed, because an earlier command signed the same";
 
     String of(Throwable failure) {
@@ -67,12 +67,7 @@ record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
                         + "\", but would not count as this month's. To pay that, if it is due, use 'commons mandate collect'"
                         + " with your own account. For any other payment, add --beside-rent";
             case OutboxException.LooksPaid(Operation.Collect rent, StatementLine line) ->
-                "nothing was signed, because " + AccountName.of(rent.payer()) + " paid "
-                        + unit.get().format(line.amount())
-                        + " on " + Words.time(line.timeMillis()) + ", at position " + line.position()
-                        + ". If that was \""
-                        + Words.harmless(rent.name())
-                        + "\", this would take it a second time. If not, add --beside-rent";
+                looksPaid(rent, line, unit.get());
             case OutboxException.Unanswered(Action action) ->
                 cause + "\nIt may still be done. To finish it, and get its receipt:" + sending(action)
                         + (action.operation().kind().retry() == Retry.SETS
@@ -89,5 +84,14 @@ record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
 
     private String sending(Action action) {
         return "\n  commons send " + folder.fileOf(action);
+    }
+
+    public static String looksPaid(Operation.Collect rent, StatementLine line, Unit unit) {
+        return "nothing was signed, because " + AccountName.of(rent.payer()) + " paid "
+                + unit.format(line.amount())
+                + " on " + Words.time(line.timeMillis()) + ", at position " + line.position()
+                + ". If that was \""
+                + Words.harmless(rent.name())
+                + "\", this would take it a second time. If not, add --beside-rent";
     }
 }

@@ -1,0 +1,10 @@
+# Two leads about `commons claim pay`
+
+**Found by** a tester of the clients, by reading.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| It paid a month that had been paid by hand under another reference, without a warning | Only collections searched the statement | It searches for each month owed, unless it is given `--beside-rent` |
+| If it was killed after paying all that was left, its repeat gave no position and no receipt | The repeat worked the amount out anew, and found no claim | It takes the amount of the pending action |
+
+**Tests.** `ClaimCommandsTest.payingWhatIsOwedNoticesARentThatWasPaidByHand` and `aRepeatFinishesAPaymentOfAllThatWasLeft`, both seen to fail.
