@@ -12,6 +12,6 @@ The plain model of debts then found two more. A bounce without room was not writ
 
 **Tests.** `OwedOrPaidTest`, from `noMonthLapsesForWantOfRoom` to `aMonthFromBeforeItWasHeldCanBeForgivenThoughItHasNoClaim`, all seen to fail.
 
-**Ten years.** A month that nobody had touched for ten years lapsed too, to bound the work of one action. But no rent owes a month from before its grant, so the network's age bounds that work already. From version 3 the limit is a century, and guards only against an absurd clock. `norAfterTenYears` was an expected failure, and passes. An action that ends a rent now writes a claim for each month of up to a century. That was not timed.
+**Ten years.** A month that nobody had touched for ten years lapsed too, to bound the work of one action. But no rent owes a month from before its grant, so the network's age bounds that work already. From version 3 the limit is a century, and guards only against an absurd clock. `norAfterTenYears` was an expected failure, and passes. An action that ends a rent now writes a claim for each month of up to a century. That was not timed. The century stays, since clocks that are all set to the year 9999 would otherwise make one action write 95,000 claims for each rent. `norAfterACentury` is expected to fail.
 
 **k-6 is no bug.** A tenant who cancels before this month is collected does not owe it. Otherwise whoever cancels a day late would owe a month more. The members' guide now says exactly which months stay owed.

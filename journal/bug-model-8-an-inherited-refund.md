@@ -11,3 +11,9 @@
 **Not covered.** If version 2 billed a name whose refund had not yet lapsed, it showed both parties that refund as the new invoice's. Version 3 does not undo that.
 
 **Tests.** `OwedOrPaidTest.norDoesOneThatVersion2Billed` and the one after it, both seen to fail. The seed agrees.
+
+## A refund that version 2 deleted
+
+At seed 5002794, version 2 had swept a refund away while its invoice was still open. That is rules-4, done before the upgrade, and version 3 then takes that refund a second time. The judge now looks for such a refund after each block, so the life is upgraded before the sweep.
+
+**Still open.** An invoice that was never refunded has the same records, and nodes keep no old blocks. Nor does an invoice say when it was billed or first paid. So a rule would have to refuse the first refund of every invoice that may be from version 2. It takes an invoice that stayed open for 400 days after its refund, and a seller who then asks for that refund again. `OwedOrPaidTest.aRefundThatVersion2HasForgottenIsNotOwedAgain` is expected to fail.

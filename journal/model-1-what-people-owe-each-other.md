@@ -12,6 +12,8 @@ A seed has 300 steps over up to nine years: transfers, sealed transfers, request
 
 CI runs 200 seeds. Under version 2's rules, 383 of 400 seeds disagree. Under version 3 it found [three bugs](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md).
 
+Under version 2's rules, in today's build, it shows rules-3 at seed 3, rules-6 at seed 21, and the first half of rules-4 at seed 9: the refund of an invoice that should be forgotten. Seed 5002794 has [the other half](bug-model-8-an-inherited-refund.md). 5,000 seeds did not show rules-2, since commoner faults end a life first. So some towns leave out a random half of the kinds of deeds. One of 3,000 such lives, seed 2233, forgives a month after a recovery and sees it come back.
+
 Seed 1003398 failed in version 3 for a fault of version 2, which had not counted a row for an ended rent. Its verdict and the balances were right, so the life was upgraded with a wrong debt. The lists are now compared after every block.
 
 Every fourth seed also lives from a state of version 1, with rents that are in arrears, collected or ended, and with paid requests. That state is made up, and today's rules count the vote for the move. It found [model-7](bug-model-7-a-bare-row-reached-an-invoice.md), and a [fault of spelling](bug-spellings-rents-of-version-1.md).

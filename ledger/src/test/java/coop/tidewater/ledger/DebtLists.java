@@ -30,7 +30,19 @@ final class DebtLists {
         return byCreditor.entrySet().stream()
                 .filter(owed -> !listedBy(owed.getKey()).equals(owed.getValue()))
                 .findFirst()
-                .map(owed -> describe(listedBy(owed.getKey()), owed.getValue()));
+                .map(owed -> describe(listedBy(owed.getKey()), owed.getValue()))
+                .or(() -> model.tabs()
+                        .filter(this::lacksItsRefund)
+                        .findAny()
+                        .map(tab -> "a refund is forgotten before its invoice\n" + tab));
+    }
+
+    private boolean lacksItsRefund(ModelTab tab) {
+        return tab.refund != null
+                && tab.refund.isForgottenAt(folk.nowMillis())
+                && folk.read(new Query.OfEntry<>(
+                                Sorts.SETTLED, tab.creditor, keyOf(tab.debtor, tab.name, ClaimKey.REFUND)))
+                        .isEmpty();
     }
 
     private static String describe(Map<ClaimKey, Long> listed, Map<ClaimKey, Long> owed) {

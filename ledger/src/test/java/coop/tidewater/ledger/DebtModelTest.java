@@ -48,10 +48,43 @@ class DebtModelTest {
     void itFindsTheWrongPaymentsOfVersion2() {
         assertThat(LongStream.range(0, 200)
                         .parallel()
-                        .mapToObj(seed -> disagreement(() -> live(new DebtLife(seed, Version.SECOND, seen::add))))
+                        .mapToObj(seed -> disagreement(() -> live(inVersion2(seed))))
                         .flatMap(Optional::stream))
                 .anyMatch(what -> what.startsWith("transfer got DONE"))
                 .anyMatch(what -> what.startsWith("row got ALREADY_PAID, and the model expects [DONE"));
+    }
+
+    /** Each of these is the first thing that goes wrong in its life. */
+    @Test
+    void amongThemAreAllFourThatPlainUseHadShown() {
+        assertThat(disagreement(() -> liveNarrowly(inVersion2(2_233))))
+                .as("rules-2")
+                .contains("a list has a debt that is not owed");
+        assertThat(disagreement(() -> live(inVersion2(3))))
+                .as("rules-3")
+                .contains("transfer got DONE, and the model expects [ALREADY_PAID]");
+        assertThat(disagreement(() -> live(inVersion2(9))))
+                .as("rules-4")
+                .contains("REFUND got DONE, and the model expects a refusal");
+        assertThat(disagreement(() -> live(inVersion2(21))))
+                .as("rules-6")
+                .contains("row got ALREADY_PAID, and the model expects [DONE]");
+    }
+
+    @Test
+    void theyAgreeInTownsThatDoOnlySomeKindsOfThings() {
+        assertThat(seeds().filter(seed -> seed % 2 == 0)
+                        .filter(seed -> disagreement(() -> liveNarrowly(new DebtLife(seed, Version.THIRD, seen::add)))
+                                .isPresent()))
+                .isEmpty();
+    }
+
+    private DebtLife inVersion2(long seed) {
+        return new DebtLife(seed, Version.SECOND, seen::add);
+    }
+
+    private static void liveNarrowly(DebtLife life) {
+        IntStream.range(0, STEPS).forEach(_ -> life.narrowStep());
     }
 
     @Test
@@ -72,6 +105,11 @@ class DebtModelTest {
     @Test
     void aRowThatVersion2DidNotCountForItsRentIsNotHeldAgainstVersion3() {
         agreesIn(1_003_398);
+    }
+
+    @Test
+    void norIsARefundThatItDeleted() {
+        agreesIn(5_002_794);
     }
 
     private static LongStream seeds() {

@@ -47,7 +47,7 @@ final class ModelTab {
             lastChangeDay = Duration.ofMillis(nowMillis).toDays();
         }
 
-        private boolean isForgottenAt(long nowMillis) {
+        boolean isForgottenAt(long nowMillis) {
             return !isOpen() && Duration.ofMillis(nowMillis).toDays() - lastChangeDay > REMEMBERED_DAYS;
         }
 

@@ -321,6 +321,18 @@ class OwedOrPaidTest {
                 .containsOnly(CANNOT_TELL);
     }
 
+    @Test
+    @ExpectedToFail(value = "bug-model-8: version 2 has deleted the refund", withExceptions = AssertionError.class)
+    void aRefundThatVersion2HasForgottenIsNotOwedAgain() {
+        foundInVersion2();
+        payAndRefund(50, 20);
+        passDays(401);
+        sweepSettledClaimsOf(TENANT);
+        upgrade();
+
+        assertThat(refund(20)).isNotEqualTo(DONE);
+    }
+
     private void billAgainInVersion2(long amount) {
         foundInVersion2();
         payAndRefund(20, 20);
@@ -581,6 +593,36 @@ class OwedOrPaidTest {
         cancel("Rent");
 
         assertThat(leftToLandlord()).isEqualTo(121);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-5: one action writes down at most a century", withExceptions = AssertionError.class)
+    void norAfterACentury() {
+        grant("Rent", 1, JANUARY);
+        passUntil(1_201);
+        cancel("Rent");
+
+        assertThat(owedToLandlord()).containsKey(ClaimKey.of(TENANT, "Rent", ClaimKey.slotOf(JANUARY)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-95: each bounce has its line", withExceptions = AssertionError.class)
+    void aMonthThatBouncesAgainAddsNoLineToTheTenantsStatement() {
+        grant("Rent", 200, JANUARY);
+        collect(200, JANUARY);
+        Account before = ledger.account(TENANT).orElseThrow();
+        collect(200, JANUARY);
+
+        assertThat(ledger.account(TENANT).orElseThrow().lines()).isEqualTo(before.lines());
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-95: only its payer can end a rent", withExceptions = AssertionError.class)
+    void aLandlordCanDismissATenant() {
+        grant("Rent", 30, JANUARY);
+
+        assertThat(perform(LANDLORD, new Operation.Vote(TENANT, new Motion.Cancel("Rent"))))
+                .isEqualTo(DONE);
     }
 
     private void holdTwoYearsWithoutRoom() {
