@@ -60,6 +60,13 @@ export function knownOf(payer: Payer, access: Access, rent: Monthly, month: bigi
   return isForgotten || marks.some((mark) => mark < FOLDED) ? "unknown" : "unsettled";
 }
 
+export function wouldPayAgainInVersion1(payer: Payer, rent: Monthly, time: bigint): boolean {
+  const date = new Date(Number(time));
+  const month = BigInt(12 * (date.getUTCFullYear() - 1970) + date.getUTCMonth());
+  const marks = marksOf(payer, month);
+  return rent.nextMonth <= month && (marks.length === FULL_IN_VERSION_2 || marks.includes(spelt(rent)));
+}
+
 export function mayHavePaidInVersion2({ collected }: Payer, access: Access, rent: Monthly, month: bigint): boolean {
   if (collected?.month !== month) return month < (collected?.month ?? 0n);
   const ofOthers = rentsIn(access).flatMap((each) => (folded(each) === folded(rent) ? [] : spelt(each)));

@@ -84,7 +84,13 @@ export function forecastFrom(
 ): Forecast {
   const party = (number: bigint): Party | undefined => {
     const account = accounts(number);
-    return account && { number, account, access: accessOf(account, time) };
+    if (!account) return undefined;
+    const access = accessOf(account, time);
+    if (version > 1n) return { number, account, access };
+    // Only a halt locks a voter that is a treasury.
+    const isOtherTreasury = number !== wardOf(signer, change) && access.board.areOfficers;
+    const votes = isOtherTreasury ? access.votes.filter(isFor({ kind: "halt" })) : access.votes;
+    return { number, account, access: inVersion1(access, { ...access, votes }) };
   };
   const [own, ward] = [party(signer), party(wardOf(signer, change))];
   if (!ward) return describe(version, accessOf({ key }, time), "no such account");
@@ -92,23 +98,28 @@ export function forecastFrom(
   if (change.kind === "addKey" || change.kind === "rotateKey") {
     return describe(version, ward.access, changeKeys({ ...own, key }, change.newKey.key, change.kind === "rotateKey"));
   }
-  const motion = asMoved(
-    ward.access,
-    change.kind === "vote" ? change.motion : { kind: "keepOnly", key: change.newKey.key },
-  );
+  const asked: Motion = change.kind === "vote" ? change.motion : { kind: "keepOnly", key: change.newKey.key };
+  const motion = version === 1n ? asked : asMoved(ward.access, asked);
   const next = vote({ time, version, accessOf: (number) => party(number)?.access }, { ...own, key }, ward, motion);
   const waits = typeof next !== "string" && motion.kind !== "halt" && next.votes.some(isFor(motion));
-  return describe(version, ward.access, next, waits ? motion : undefined);
+  return describe(version, ward.access, next, motion, waits);
 }
 
 const wardOf = (signer: bigint, change: AccessChange) => ("account" in change ? change.account : signer);
 
-function describe(version: bigint, before: Access, result: Access | Verdict, waiting?: Motion): Forecast {
+/** There, a mandate ends with the key that granted it, and another spelling is another mandate. */
+function inVersion1(before: Access, carried: Access, motion?: Motion): Access {
+  if (motion?.kind === "grant") return { ...carried, mandates: [...before.mandates, motion.mandate] };
+  if (motion?.kind === "cancel")
+    return { ...carried, mandates: before.mandates.filter((each) => nameOf(each) !== motion.name) };
+  return { ...carried, mandates: carried.mandates.filter(({ key }) => hasKey(carried, key)) };
+}
+
+function describe(version: bigint, before: Access, result: Access | Verdict, motion?: Motion, waits = false): Forecast {
+  const waiting = waits ? motion : undefined;
   const [verdict, next] = typeof result === "string" ? [result, before] : (["done", result] as const);
   const carried = waiting ? carrying(next, waiting) : next;
-  // In version 1, a mandate ends with the key that granted it.
-  const ending = before.mandates.filter(({ key }) => version === 1n && !hasKey(carried, key)).map(nameOf);
-  const finished = { ...carried, mandates: carried.mandates.filter((each) => !ending.includes(nameOf(each))) };
+  const finished = version === 1n && verdict === "done" ? inVersion1(before, carried, motion) : carried;
   const leads = waiting && next.pending && isFor(waiting)(next.pending);
   const trusteesOf = ({ board }: Access) => board.trustees.map(({ account }) => account);
   const removedKeys = before.keys.filter((each) => !hasKey(finished, each));
@@ -130,6 +141,9 @@ function describe(version: bigint, before: Access, result: Access | Verdict, wai
     inheritedMandates: finished.mandates.filter(
       (each) => mayInherit && each.kind === "monthly" && !each.held && !hasKey(finished, each.key),
     ),
-    endedMandates: before.mandates.filter((each) => !mandateCalled(finished, nameOf(each))),
+    endedMandates: before.mandates.filter((each) => {
+      const left = mandateCalled(finished, nameOf(each));
+      return !left || mandateCalled(before, nameOf(left)) !== each;
+    }),
   };
 }

@@ -21,7 +21,7 @@ import {
 } from "./access.ts";
 import type { Verdict } from "./actions.ts";
 import { cast, type Electorate, isFor, serves, trusteeOf } from "./ballot.ts";
-import { knownOf, mayHavePaidInVersion2 } from "./collected.ts";
+import { knownOf, mayHavePaidInVersion2, wouldPayAgainInVersion1 } from "./collected.ts";
 import { isSameName } from "./payment-name.ts";
 import type { Account, AccountCard } from "./state.ts";
 import { equal } from "./wire.ts";
@@ -55,7 +55,7 @@ export function vote(electorate: Electorate, signer: Voter, ward: Party, motion:
   const place =
     signer.number === ward.number
       ? placeAsOwner(signer, motion, electorate.version)
-      : placeAsTrustee(signer, ward.access, motion);
+      : placeAsTrustee(electorate, signer, ward.access, motion);
   const maySpend = !signer.account.frozen && empowers(signer.access, signer.key);
   if (place < 0 || isOffered(signer.access) || (isOfMandate(motion) && !maySpend)) return "no vote";
   const trustee = trusteeOf(ward.access, { voter: BigInt(place) });
@@ -69,7 +69,10 @@ export function vote(electorate: Electorate, signer: Voter, ward: Party, motion:
   const named = trustee?.key;
   const isNoted = named
     ? !equal(named, signer.key)
-    : motion.kind === "revoke" && hasKey(ward.access, motion.key) && !equal(motion.key, signer.key);
+    : electorate.version > 1n &&
+      motion.kind === "revoke" &&
+      hasKey(ward.access, motion.key) &&
+      !equal(motion.key, signer.key);
   const voted = cast(electorate, ward.access, {
     voter,
     motion,
@@ -116,12 +119,19 @@ function placeAsOwner({ account, access, key }: Voter, motion: Motion, version: 
   return access.board.areOfficers || (account.frozen && !isFirstObjection) ? -1 : place;
 }
 
-function placeAsTrustee({ number, access: own, key }: Voter, ward: Access, motion: Motion): number {
+function placeAsTrustee(
+  electorate: Electorate,
+  { number, access: own, key }: Voter,
+  ward: Access,
+  motion: Motion,
+): number {
   const { trustees, areOfficers } = ward.board;
   const named = trustees.find(({ account }) => account === number);
   if (!named || !keeps(own, key) || (!areOfficers && isOfMandate(motion))) return -1;
-  if (!equal(votingKey(own, named.key), key)) return -1;
-  const lockers = ward.votes.filter((each) => locks(ward, each)).flatMap((each) => trusteeOf(ward, each)?.key ?? []);
+  if (serves(electorate, named) && !equal(votingKey(own, named.key), key)) return -1;
+  const lockers = ward.votes
+    .filter((each) => (electorate.version === 1n ? each.motion.kind === "halt" : locks(ward, each)))
+    .flatMap((each) => trusteeOf(ward, each)?.key ?? []);
   const removesALocker = motion.kind === "revoke" && hasKey({ keys: lockers }, motion.key);
   return !isLocked(own) || !areOfficers || removesALocker ? ward.keys.length + trustees.indexOf(named) : -1;
 }
@@ -137,7 +147,8 @@ function isOpenToFormerTrustees(electorate: Electorate, ward: Access, motion: Mo
 function comesLate(access: Access, motion: Motion, version: bigint): boolean {
   const isOnlyKey = motion.kind === "keepOnly" && access.keys.length === 1 && hasKey(access, motion.key);
   const isSameBoard = motion.kind === "appoint" && equal(Board.encode(motion.board), Board.encode(access.board));
-  if (access.board.areOfficers) return (isOnlyKey || (isSameBoard && version >= 3n)) && !isLocked(access);
+  if (access.board.areOfficers)
+    return ((isOnlyKey && version > 1n) || (isSameBoard && version >= 3n)) && !isLocked(access);
   const changesNothing =
     motion.kind === "appoint"
       ? isSameBoard
@@ -148,6 +159,8 @@ function comesLate(access: Access, motion: Motion, version: bigint): boolean {
 function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motion): Verdict {
   const { access } = ward;
   const { trustees, areOfficers } = access.board;
+  const old = electorate.version === 1n && checkInVersion1(electorate, signer, ward, motion);
+  if (old) return old;
   switch (motion.kind) {
     case "appoint": {
       if (awaitsKey(access) && !motion.board.areOfficers) return "unfit change";
@@ -178,6 +191,23 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
     case "withdraw":
       return "done";
   }
+}
+
+/** Where that differs: a name is as it is spelt, and a trustee can be named with any of their keys. */
+function checkInVersion1(electorate: Electorate, signer: Voter, ward: Party, motion: Motion): Verdict | undefined {
+  const { access } = ward;
+  const has = (name: string) => access.mandates.some((each) => nameOf(each) === name);
+  if (motion.kind === "appoint")
+    return fitIf(motion.board.trustees.every((each) => each.account !== ward.number && serves(electorate, each)));
+  if (motion.kind === "cancel") return has(motion.name) ? "done" : "no mandate";
+  if (motion.kind !== "grant") return undefined;
+  const { mandate } = motion;
+  if (has(nameOf(mandate))) return "mandate exists";
+  if (mandate.kind === "monthly" && wouldPayAgainInVersion1(ward.account, mandate, electorate.time)) return "not due";
+  const isOwn = access.board.areOfficers
+    ? hasKey(access, mandate.key)
+    : mandate.kind === "monthly" && equal(mandate.key, signer.key);
+  return fitIf(isOwn && access.mandates.length < MAX_MANDATES);
 }
 
 function checkGrant({ key }: Voter, ward: Party, mandate: Mandate, { time, version }: Electorate): Verdict {

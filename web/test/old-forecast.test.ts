@@ -23,13 +23,13 @@ const former = (account: bigint) => ({ account, key: keyOf(account + 10n) });
 const recovery = { kind: "recover", account: 0n, newKey: { key: keyOf(20n), possession: new Uint8Array(64) } } as const;
 
 /** Of account 1's vote to recover account 0, in versions 1 and 2. */
-function forecasts(board: Board, votes: Vote[] = []) {
+function forecasts(board: Board, votes: Vote[] = [], change = recovery) {
   const accounts = (number: bigint) => ({
     ...decode(Account, new Uint8Array(46)),
     key: keyOf(number),
     extension: number === 0n ? { otherKeys: [], board, votes, mandates: [] } : undefined,
   });
-  return [1n, 2n].map((version) => forecastFrom(accounts, 0n, 1n, keyOf(1n), recovery, version));
+  return [1n, 2n].map((version) => forecastFrom(accounts, 0n, 1n, keyOf(1n), change, version));
 }
 
 test("in version 1, a guardian who has changed keys has no vote", () => {
@@ -58,4 +58,40 @@ test("and one officer's vote to recover a treasury does not lock it", () => {
     forecasts(board).map(({ locked }) => locked),
     [false, true],
   );
+});
+
+test("nor is a treasury's recovery refused as late", () => {
+  const board = { areOfficers: true, quorum: 2n, delaySeconds: 0n, trustees: [trustee(1n), trustee(2n)] };
+  const late = { ...recovery, newKey: { ...recovery.newKey, key: keyOf(0n) } };
+  assert.deepEqual(
+    forecasts(board, [], late).map(({ when }) => when),
+    ["needs votes", "refused"],
+  );
+});
+
+test("in version 1, a second spelling is another mandate", () => {
+  const key = keyOf(0n);
+  const called = (name: string): Mandate => ({
+    kind: "monthly",
+    key,
+    name,
+    recipient: 1n,
+    amount: 5n,
+    nextMonth: 0n,
+    held: false,
+  });
+  const of = (mandates: Mandate[], motion: Vote["motion"]) => {
+    const tenant = {
+      ...decode(Account, new Uint8Array(46)),
+      key,
+      extension: { otherKeys: [], board: NO_BOARD, votes: [], mandates },
+    };
+    return forecastFrom(() => tenant, 0n, 0n, key, { kind: "vote", account: 0n, motion }, 1n);
+  };
+
+  assert.equal(of([called("Rent")], { kind: "grant", mandate: called("rent") }).verdict, "done");
+  assert.equal(of([called("Rent")], { kind: "cancel", name: "rent" }).verdict, "no mandate");
+  assert.deepEqual(of([called("Rent"), called("rent")], { kind: "cancel", name: "rent" }).endedMandates, [
+    called("rent"),
+  ]);
 });

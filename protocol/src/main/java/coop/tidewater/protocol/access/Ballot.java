@@ -96,7 +96,8 @@ final class Ballot {
         List<Motion> motions = voted.votes().stream().map(Access.Vote::motion).toList();
         return before.pausedMotion()
                 .filter(motions::contains)
-                .filter(motion -> WITHOUT_DOUBT.leads(voted, motion) && hasSameHeir(before, voted, motion))
+                .filter(motion ->
+                        new Ballot(_ -> true, serves).leads(voted, motion) && hasSameHeir(before, voted, motion))
                 .map(motion -> new Access.Pause(
                         motions.indexOf(motion), before.pause().orElseThrow().leftMillis()));
     }

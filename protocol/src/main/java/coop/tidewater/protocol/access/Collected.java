@@ -129,6 +129,11 @@ public record Collected(long month, List<Long> marks) {
                                 .toList());
     }
 
+    /** Version 1's guess. */
+    boolean mayHaveInVersion1(Mandate.Monthly payment, long asked) {
+        return asked == month && coversInVersion2(speltMarkOf(payment.name(), payment.recipient()));
+    }
+
     /** Version 2's guess. It may take a payment for made that was not, but never the reverse. */
     public boolean mayHaveInVersion2(Mandate.Monthly payment, long asked, Access payer) {
         if (asked != month) {

@@ -17,6 +17,16 @@ public record Electorate(LongFunction<Optional<Account>> accounts, long timeMill
         return accounts.apply(account).orElseThrow().accessAt(timeMillis);
     }
 
+    /** Only a forecast can be. */
+    boolean isInVersion1() {
+        return version == Version.FIRST;
+    }
+
+    /** Under version 1, another spelling is another motion. */
+    Motion asMoved(Access ward, Motion asked) {
+        return isInVersion1() ? asked : ward.asMoved(asked);
+    }
+
     public boolean holdsKey(Board.Trustee trustee) {
         return accounts.apply(trustee.account()).isPresent()
                 && accessOf(trustee.account()).keys().contains(trustee.key());

@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
@@ -33,9 +32,10 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
         NEEDS_VOTES
     }
 
-    /** @param electorate has the signer's account, the one that is to change, its trustees' and those of any that it is to get */
-    public static Forecast of(Electorate electorate, long signer, PublicKey key, Operation.OfAccess change) {
+    /** @param given has the signer's account, the one that is to change, its trustees' and those of any that it is to get */
+    public static Forecast of(Electorate given, long signer, PublicKey key, Operation.OfAccess change) {
         long ward = change.ward(signer);
+        Electorate electorate = given.isInVersion1() ? Version1Access.forVotesOn(ward, given) : given;
         if (electorate.accounts().apply(ward).isEmpty()) {
             return refused(Verdict.NO_SUCH_ACCOUNT, Access.of(key));
         }
@@ -55,24 +55,25 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
             case Operation.Vote vote -> ofVote(voter, ward, vote.motion());
             case Operation.Recover recover -> ofVote(voter, ward, recover.motion());
         };
-        return electorate.version() == Version.FIRST ? forecast.inVersion1() : forecast;
+        return electorate.isInVersion1() ? forecast.inVersion1(change) : forecast;
     }
 
-    /** There, a mandate ends with the key that granted it, and only a halt locks a treasury. */
-    private Forecast inVersion1() {
-        Access left = finished;
-        for (Mandate mandate : before.mandates()) {
-            if (!finished.keys().contains(mandate.key())) {
-                left = left.withMandate(mandate.name(), Optional.empty());
-            }
-        }
+    /** There, only a halt locks a treasury. */
+    private Forecast inVersion1(Operation.OfAccess change) {
+        Access left = switch (change) {
+            case Operation.Vote vote
+            when verdict == Verdict.DONE -> Version1Access.carrying(before, vote.motion(), finished);
+            case Operation.Recover asked
+            when verdict == Verdict.DONE -> Version1Access.carrying(before, asked.motion(), finished);
+            default -> Version1Access.withoutMandatesOfOtherKeys(finished);
+        };
         boolean isLocked = next.board().areOfficers() ? next.hasVoteFor(Motion.HALT) : locked;
         return new Forecast(verdict, when, before, when == When.AT_ONCE ? left : next, left, isLocked);
     }
 
     private static Forecast ofVote(Voter voter, long ward, Motion asked) {
         Access before = voter.electorate().accessOf(ward);
-        Motion motion = before.asMoved(asked);
+        Motion motion = voter.electorate().asMoved(before, asked);
         Voter.Result result = voter.vote(ward, asked);
         Access next = result.access();
         if (result.verdict() != Verdict.DONE || motion instanceof Motion.Halt || !next.hasVoteFor(motion)) {
@@ -140,9 +141,12 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
                         .toList();
     }
 
+    /** Not one that is replaced. Version 1 allowed a second spelling, which is no replacement. */
     public List<Mandate> endedMandates() {
         return before.mandates().stream()
-                .filter(mandate -> finished.mandate(mandate.name()).isEmpty())
+                .filter(mandate -> !finished.mandate(mandate.name())
+                        .flatMap(left -> before.mandate(left.name()))
+                        .equals(Optional.of(mandate)))
                 .toList();
     }
 }

@@ -45,7 +45,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
     /** On an account that exists. */
     public Result vote(long ward, Motion asked) {
         Access access = electorate.accessOf(ward);
-        Motion motion = access.asMoved(asked);
+        Motion motion = electorate.asMoved(access, asked);
         OptionalInt voter = access.voter(ward, signer, key);
         if (voter.isEmpty() || !hasSay(access, voter.getAsInt(), motion)) {
             return new Result(Verdict.NO_VOTE, access);
@@ -58,7 +58,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         Optional<PublicKey> laterKey = Optional.of(key)
                 .filter(_ -> access.isTrustee(place)
                         ? !access.trustee(place).key().equals(key)
-                        : access.isRemovalByOwner(place, motion));
+                        : !electorate.isInVersion1() && access.isRemovalByOwner(place, motion));
         Access voted = electorate.cast(access, new Access.Vote(place, motion, laterKey));
         return backsTooMany(voted.motionsOf(place))
                 ? new Result(Verdict.UNFIT_CHANGE, access)
@@ -78,7 +78,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         }
         // A locked account's key may be a thief's. As an officer it may only free two accounts that lock each other.
         Access own = electorate.accessOf(signer);
-        return own.votingKey(ward.trustee(voter).key()).equals(key)
+        return (own.votingKey(ward.trustee(voter).key()).equals(key) || !electorate.serves(ward.trustee(voter)))
                 && (!own.isLocked() || !isOfficer || removesALocker(ward, motion));
     }
 
@@ -93,9 +93,9 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
                         && board.trustees().stream().filter(electorate::serves).count() < board.quorum());
     }
 
-    private static boolean removesALocker(Access treasury, Motion motion) {
+    private boolean removesALocker(Access treasury, Motion motion) {
         return treasury.votes().stream()
-                .anyMatch(vote -> treasury.locks(vote)
+                .anyMatch(vote -> (electorate.isInVersion1() ? vote.motion().equals(Motion.HALT) : treasury.locks(vote))
                         && motion.equals(
                                 new Motion.Revoke(treasury.trustee(vote.voter()).key())));
     }
@@ -106,7 +106,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
             boolean holds = motion instanceof Motion.KeepOnly(PublicKey kept)
                     ? access.keys().equals(List.of(kept))
                     : electorate.version() >= Version.THIRD && motion.equals(new Motion.Appoint(access.board()));
-            return holds && !access.isLocked();
+            return holds && !access.isLocked() && !electorate.isInVersion1();
         }
         return (motion instanceof Motion.KeepOnly || motion instanceof Motion.Appoint)
                 && !access.isAlone()
@@ -121,6 +121,9 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
     }
 
     private Verdict check(long ward, Access access, Motion motion) {
+        if (electorate.isInVersion1()) {
+            return Version1Access.check(this, ward, access, motion);
+        }
         return switch (motion) {
             // Or nobody could ever act for it again.
             case Motion.Appoint(Board board) when access.awaitsKey() && !board.areOfficers() -> Verdict.UNFIT_CHANGE;
@@ -176,7 +179,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         return known.contains(Collected.Known.UNKNOWN) ? Verdict.CANNOT_TELL : Verdict.DONE;
     }
 
-    private static Verdict fitIf(boolean fits) {
+    static Verdict fitIf(boolean fits) {
         return fits ? Verdict.DONE : Verdict.UNFIT_CHANGE;
     }
 }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members get this release before their network has moved. */
 class Version1ForecastTest {
@@ -76,7 +75,6 @@ class Version1ForecastTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-32: a motion is checked as after the move", withExceptions = AssertionError.class)
     void aSecondSpellingIsAnotherMandate() {
         Access tenant = Access.of(keys.get(0))
                 .withMandate("Rent", Optional.of(new Mandate.Monthly(keys.get(0), "Rent", 1, 50, 0)));
