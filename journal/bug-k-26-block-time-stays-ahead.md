@@ -9,6 +9,9 @@ A machine that wakes sees the same leap. To go on by the old time would then let
 
 **Cost.** A network whose machines have all slept for eight hours goes on 29 s later. One node whose clock alone has leapt is out for that time, and says so.
 
+**A bug of that fix,** which a tester found by reading: with one of four nodes down, one clock that leapt by 42 days stopped the network for an hour. After 5 s without a round the node now signs all the same, while its unhindered peers make a supermajority with it, and no more nodes are hindered than may be faulty. It is then one wrong clock, which block time outlasts.
+It still tells its peers that it is hindered, or clocks that leap in turn would each take the others for sound. `oneLeapDoesNotStop…` failed without this, and `butTheNextLeapDoes…` has the second clock. Neither ran on real nodes.
+
 **No fix is possible** for clocks that are wrong at a start, or for longer than any wait.
 
 1. Let all nodes stop, and start again with clocks that read a year later. Whether a year has passed or not, every disk, clock and message is the same. If it has, the network must go on, and date its blocks by those clocks. So it does if it has not.

@@ -28,10 +28,35 @@ class LeapingClocksTest {
         assertThat(blockSecondsAfter(Duration.ofDays(-400), 13)).isBetween(SECONDS - 3L, SECONDS + 3L);
     }
 
+    @Test
+    void oneLeapDoesNotStopANetworkThatNeedsItsNode() {
+        assertThat(blockSecondsAfter(withOneDownAndOneAhead())).isBetween(SECONDS - 3L, SECONDS + 3L);
+    }
+
+    @Test
+    void butTheNextLeapDoesBeforeTheTwoMoveBlockTime() {
+        Script script = withOneDownAndOneAhead().during(13, SECONDS, aYearAhead(1));
+
+        assertThat(blockSecondsAfter(script)).isBetween(11L, 14L);
+    }
+
+    private static Script withOneDownAndOneAhead() {
+        return new Script(ALL.size())
+                .during(1, SECONDS, new SimFault.Crash(List.of(3), false))
+                .during(3, SECONDS, aYearAhead(2));
+    }
+
+    private static SimFault aYearAhead(int node) {
+        return new SimFault.WrongClock(List.of(node), Duration.ofDays(365).toMillis());
+    }
+
     private long blockSecondsAfter(Duration leap, int untilSeconds) {
-        Result result = new Script(ALL.size())
-                .during(3, untilSeconds, new SimFault.WrongClock(ALL, leap.toMillis()))
-                .during(
+        return blockSecondsAfter(
+                new Script(ALL.size()).during(3, untilSeconds, new SimFault.WrongClock(ALL, leap.toMillis())));
+    }
+
+    private long blockSecondsAfter(Script script) {
+        Result result = script.during(
                         SECONDS - 1,
                         SECONDS - 1,
                         new Moment(world -> blockMillis =
