@@ -18,6 +18,7 @@ So it copies only while all history fits the limit, which is 20 GB unless it is 
 **Cost.** Up to that much more in `data/shards`, and 2 Mbit/s while it fetches. A start reads the heads of all periods up to the limit, 160 a second.
 
 **A bug of this fix,** which a tester found by reading: the copies could fill the disk, and then kept the seat from storing its own shards. They now come only while 2 GB are free, and go while under 1 GB is, also when a stopped node is pruned. They go even if they are the last. `theyAlsoGiveWay…` failed without that.
+The same tester then saw that a seat without that room fetched stripes for ever, only to refuse them. It now looks first (`andAreNotFetchedInVain…`, seen to fail).
 
 **What stays, and must.** Take a stripe of which no disk has a whole copy, and fewer shards are left than it has data shards. The code is linear, so many contents have those very shards. Only the hash tells them apart. That is the case once history has outgrown every survivor's limit, or before a survivor has fetched it.
 
@@ -26,6 +27,8 @@ So it copies only while all history fits the limit, which is 20 GB unless it is 
 **Cause.** A node writes skipped lines backward, from chains that a peer tells it. If no peer had them, their period never sealed, and nothing was released any more.
 
 **Fix.** After 20 s without a step, a seat makes that period's lines from the blocks, forward from the genesis, as the import of version 1 does. The seal releases them, which closes the gap. It stops as soon as a peer does answer. [841](841-three-failed-disasters-and-their-cost.md) had looked only at ways to keep the old chains.
+
+The test also runs with empty ledgers, whose older blocks come from the shards. That case failed at first, but only since a ledger takes no such block under a stand-in certificate. It has real ones now.
 
 **Cost.** Every block is read once. That is far too much after years at the target's load, where the vote to release remains.
 
@@ -41,4 +44,8 @@ So it copies only while all history fits the limit, which is 20 GB unless it is 
 
 Of lines, it went with k-4. For a block, a node cannot tell a peer that is gone from one that is away: it hears the same from both. If it said that it was back, the next disk might be replaced, and that may be the last copy.
 
-**Open:** a text that every seat lacks is given up only once its page is full. The seats could say so earlier, but a hold names a period, and such a page has none. That new rule was not built. Erasing the post ends the wait. One case is expected to fail.
+**A text that every seat lacks** is given up only once its page is full, and kept nodes `filling in` until then. A node now notes which seats have answered without it, and asks the others. Once all have, it is back, since no disk can take that text with it. It goes on asking now and then. We had thought that this needed a new rule of the ledger.
+
+`LostTextsTest.nodesStopWaiting…` failed without that. It replaces an expected failure that asked the ledger, and not the node. `butNotWhile…` is its control.
+
+**What stays.** Readers of that post are told to try again until it is erased or its page is full.

@@ -12,6 +12,7 @@ final class FillingIn {
 
     private Arrears arrears = Arrears.UNKNOWN;
     private Optional<String> shardsAwaited = Optional.empty();
+    private boolean awaitsPosts = true;
     private boolean isBack;
 
     FillingIn(GapFiller gaps, LineFiller lines) {
@@ -37,19 +38,23 @@ final class FillingIn {
         return isBack;
     }
 
-    void tick(boolean isLevel, boolean isCurrent) {
+    /** @param areTextsLost whether no seat has the texts that this one lacks, so that none can go with the next disk */
+    void tick(boolean isLevel, boolean isCurrent, boolean areTextsLost) {
+        awaitsPosts = arrears.lacksPosts() && !areTextsLost;
         // This takes the ledger's time too, so the past waits until the present is done.
         if (isLevel) {
             gaps.tick();
             lines.tick();
         }
         // It stays back while it keeps up, though the texts of a block that it had to fetch come a moment later.
-        isBack = isCurrent && shardsAwaited.isEmpty() && (isBack || arrears.isNone());
+        isBack = isCurrent
+                && shardsAwaited.isEmpty()
+                && (isBack || (arrears.gap().isEmpty() && arrears.lines().isEmpty() && !awaitsPosts));
     }
 
     /** @param amounts of the chunks that are being fetched */
     Optional<String> waitingFor(String amounts) {
-        return arrears.lacksPosts()
+        return awaitsPosts
                 ? Optional.of("older posts" + amounts)
                 : gaps.waitingFor().or(lines::waitingFor).or(() -> shardsAwaited);
     }

@@ -157,7 +157,11 @@ final class FinalAudit {
                 .collect(Collectors.toMap(
                         Machine::id, machine -> machine.ledger().shards()));
         var sealed = new SealedAudit(
-                state, (query, source) -> ledger.read(query, source).orElseThrow(), monitor::block, disks);
+                new StandInSigner(StandInSigner.seatOf(0)),
+                state,
+                (query, source) -> ledger.read(query, source).orElseThrow(),
+                monitor::block,
+                disks);
         try {
             sealed.run();
         } catch (ArchivedException | UnprovedException e) {

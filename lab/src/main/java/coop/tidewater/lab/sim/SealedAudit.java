@@ -25,6 +25,7 @@ import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.history.Reconciler;
 import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.host.Signer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -53,6 +54,7 @@ final class SealedAudit {
 
     /** @param ledger reads the state, with what it has dropped from that source */
     SealedAudit(
+            Signer checker,
             SealingView state,
             BiFunction<Query<?>, ArchiveSource, Answer> ledger,
             LongFunction<Block> agreed,
@@ -60,8 +62,7 @@ final class SealedAudit {
         this.state = state;
         this.agreed = agreed;
         this.certifies = Reconciler.certifying(
-                new SignatureChecks(state.lineage().genesis().hash(), new StandInSigner(StandInSigner.seatOf(0))),
-                state);
+                new SignatureChecks(state.lineage().genesis().hash(), checker), state);
         var shelves = new HashMap<Integer, ShardShelf>();
         disks.forEach((seat, disk) -> shelves.put(seat, new ShardShelf(disk)));
         var direct = new DirectSeats((seat, question) -> Optional.ofNullable(shelves.get(seat))

@@ -8,8 +8,6 @@ import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.PostExcerpt;
 import coop.tidewater.ledger.store.MemoryStore;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +17,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is still saved once over a third of the seats lose their disks together. */
 class BeyondAThirdTest {
     private static ShardedNetwork withHistory(int seats, long historyBytes) {
-        var network = new ShardedNetwork(seats, seats, historyBytes);
+        return withHistory(new ShardedNetwork(seats, seats, historyBytes));
+    }
+
+    private static ShardedNetwork withHistory(ShardedNetwork network) {
         IntStream.range(0, 12).forEach(_ -> network.act(50));
         network.settle();
         network.run(20_000);
@@ -134,20 +135,34 @@ class BeyondAThirdTest {
     }
 
     @Test
+    void andAreNotFetchedInVainMeanwhile() {
+        ShardedNetwork network = afterEveryDiskWasReplaced(4, Ledger.KEEP_ALL_HISTORY);
+        network.peers.get(3).shards.setCapacity(600_000_000);
+        network.run(60_000);
+
+        network.peers.values().forEach(peer -> peer.bytesFetched = 0);
+        network.run(30_000);
+
+        // Each seat samples the others' shards.
+        assertThat(network.peers.get(3).bytesFetched).isLessThan(network.peers.get(2).bytesFetched * 11 / 10);
+    }
+
+    @Test
     void aSeatWhoseLedgerHasEverythingCopiesNothing() {
         assertThat(withHistory(4, Ledger.KEEP_ALL_HISTORY).peers.get(0).shards.names())
                 .noneMatch(name -> name.contains("-whole-"));
     }
 
-    @Test
-    void linesThatNoNodeHasAreMadeFromTheBlocksAndTheNodesStopFillingIn() {
-        ShardedNetwork network = withHistory(4, Ledger.KEEP_ALL_HISTORY);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linesThatNoNodeHasAreMadeFromTheBlocksAndTheNodesStopFillingIn(boolean areLedgersEmpty) {
+        ShardedNetwork network = withHistory(new ShardedNetwork(4, 4, Ledger.KEEP_ALL_HISTORY, areLedgersEmpty));
         Map<Integer, MemoryStore> backup = network.backUp();
         network.dropsHolds = true;
         IntStream.range(0, 12).forEach(_ -> network.act(50));
         Ledger donor = network.ledger();
         for (ShardedNetwork.Peer peer : network.peers.values()) {
-            peer.start(backup.get(peer.seat.id()));
+            peer.start(areLedgersEmpty ? new MemoryStore() : backup.get(peer.seat.id()));
             peer.catchUpWith(donor, false);
         }
         assertThat(network.peers.values())
@@ -161,20 +176,6 @@ class BeyondAThirdTest {
                 == 4);
 
         network.requireNothingLost();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "bug-k-2: k-60, only a full page's texts are ever given up",
-            withExceptions = AssertionError.class)
-    void nodesStopWaitingForATextThatNoneHasThoughItsPageIsNotFull() {
-        var network = new ShardedNetwork(4, 4);
-        network.order(List.of(Action.of(network.sign(0, Operation.Publish.of(0, ShardedNetwork.textOf(0)))
-                .bareBytes())));
-
-        pass(180, network);
-
-        assertThat(network.ledger().arrears().lacksPosts()).isFalse();
     }
 
     @Test

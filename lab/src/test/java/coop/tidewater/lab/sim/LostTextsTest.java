@@ -3,8 +3,12 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.sim.store.RealLedger;
+import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +23,8 @@ class LostTextsTest {
         }
     };
 
+    private final Script script = new Script(4);
+
     @ParameterizedTest
     @ValueSource(ints = {1, 8, 16})
     void theHonestNodesLosePowerAndOnlyALiarStillHasTheLastBlocks(int seed) {
@@ -29,5 +35,39 @@ class LostTextsTest {
                 .run(10);
 
         assertThat(result.violations()).isEmpty();
+    }
+
+    @Test
+    void nodesStopWaitingForATextThatNoneHasThoughItsPageIsNotFull() {
+        assertThat(afterLosingATextOn(List.of(0, 1, 2, 3)))
+                .allMatch(node -> node.isBack() && node.waitingFor().isEmpty());
+    }
+
+    @Test
+    void butNotWhileASeatThatMayHaveItIsAway() {
+        script.during(8, 25, new SimFault.Crash(List.of(3), false));
+
+        assertThat(afterLosingATextOn(List.of(0, 1, 2)))
+                .allMatch(node -> !node.isBack() && node.waitingFor().orElse("").startsWith("older posts"));
+    }
+
+    private List<Progress> afterLosingATextOn(List<Integer> nodes) {
+        var seen = new ArrayList<Progress>();
+        script.withActionsPerSecond(20)
+                .during(8, 9, new SimFault.Crash(nodes, false))
+                .during(
+                        8.5,
+                        8.5,
+                        new Moment(world -> world.machines(nodes)
+                                .forEach(machine ->
+                                        ((RealLedger) machine.ledger()).loseText(InitialState.OLD_POSTS - 1))))
+                .during(
+                        24,
+                        24,
+                        new Moment(world -> world.machines(nodes)
+                                .forEach(machine -> seen.add(machine.progress().orElseThrow()))))
+                .run(25);
+        assertThat(seen).hasSameSizeAs(nodes);
+        return seen;
     }
 }

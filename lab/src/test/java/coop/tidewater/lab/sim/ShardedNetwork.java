@@ -16,6 +16,8 @@ import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.node.KeySigner;
+import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -49,6 +51,7 @@ import coop.tidewater.replica.history.OfflinePruning;
 import coop.tidewater.replica.history.Reconciler;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
+import coop.tidewater.replica.host.Signer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -108,7 +111,7 @@ final class ShardedNetwork {
                 OfflinePruning.prune(seat.id(), new LedgerView(stopped), new ShardShelf(shards));
             }
             ledger = open();
-            var signatures = new SignatureChecks(genesis.hash(), new StandInSigner(seat));
+            var signatures = new SignatureChecks(genesis.hash(), signerOf(seat));
             reconciler = new Reconciler(
                     seat.id(),
                     new LedgerView(ledger),
@@ -220,6 +223,7 @@ final class ShardedNetwork {
     long historyBytes;
 
     private final Genesis genesis;
+    private final List<NodeKeys> realKeys;
 
     private final Map<Long, Long> numbers = new HashMap<>();
     private final Clock clock = new Clock() {
@@ -241,12 +245,20 @@ final class ShardedNetwork {
     }
 
     ShardedNetwork(int seats, long seed, long historyBytes) {
+        this(seats, seed, historyBytes, false);
+    }
+
+    /** @param hasRealCertificates a ledger takes a block from the shards only with one of those */
+    ShardedNetwork(int seats, long seed, long historyBytes, boolean hasRealCertificates) {
+        this.realKeys = Stream.generate(NodeKeys::generate)
+                .limit(hasRealCertificates ? seats : 0)
+                .toList();
         this.random = new SplittableRandom(seed);
         this.historyBytes = historyBytes;
         this.nextSeat = seats;
         var store = new MemoryStore();
-        var roster = new Roster(
-                0, IntStream.range(0, seats).mapToObj(StandInSigner::seatOf).toList());
+        var roster =
+                new Roster(0, IntStream.range(0, seats).mapToObj(this::founder).toList());
         try (Founding founding = Founding.inStore(store, InitialState.FOUNDED_MILLIS)) {
             long square = founding.addSpace("square", true);
             for (int member = 0; member < MEMBERS; member++) {
@@ -258,6 +270,22 @@ final class ShardedNetwork {
             genesis = founding.finish("sharded", roster, Genesis.Discipline.STANDARD);
         }
         roster.seats().forEach(seat -> peers.put(seat.id(), new Peer(seat, store.copy())));
+    }
+
+    private Seat founder(int id) {
+        Seat seat = StandInSigner.seatOf(id);
+        return realKeys.isEmpty()
+                ? seat
+                : new Seat(
+                        id,
+                        seat.nodeKey(),
+                        realKeys.get(id).blockKey().publicKey(),
+                        seat.operatorKey(),
+                        seat.address());
+    }
+
+    private Signer signerOf(Seat seat) {
+        return realKeys.isEmpty() ? new StandInSigner(seat) : new KeySigner(realKeys.get(seat.id()));
     }
 
     Ledger ledger() {
@@ -409,13 +437,12 @@ final class ShardedNetwork {
             IntStream.range(0, roster.supermajority())
                     .forEach(next -> signers.set((peer.seat.id() + next) % roster.size()));
             List<BlsShare> shares = signers.stream()
-                    .mapToObj(signer -> new StandInSigner(roster.seat(signer)).signShare(message))
+                    .mapToObj(signer -> signerOf(roster.seat(signer)).signShare(message))
                     .toList();
             peer.ledger.certify(new CertifiedHeader(
                     header,
                     new Certificate(
-                            signers,
-                            new StandInSigner(peer.seat).aggregate(shares).orElseThrow())));
+                            signers, signerOf(peer.seat).aggregate(shares).orElseThrow())));
         }
         blocks.add(ledger().blocks(blocks.size() + 1L, 0).getFirst());
     }
@@ -472,6 +499,7 @@ final class ShardedNetwork {
 
     SealedAudit audit(Collection<Integer> seats) {
         return new SealedAudit(
+                signerOf(founder(0)),
                 new LedgerView(ledger()),
                 ledger()::read,
                 height -> blocks.get((int) height - 1),

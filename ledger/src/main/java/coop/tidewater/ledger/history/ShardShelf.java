@@ -212,11 +212,15 @@ public final class ShardShelf {
         store.delete(nameOf(period, "spare", part));
     }
 
-    /** Keeps all data shards of a stripe, so that this seat can read it alone. */
-    public void putWhole(long period, Stripe stripe, StripeReader all) {
+    public void requireRoomForWhole() {
         if (store.freeBytes() < 2 * RESERVE_BYTES) {
             throw new ArchivedException("there is no room for whole stripes");
         }
+    }
+
+    /** Keeps all data shards of a stripe, so that this seat can read it alone. */
+    public void putWhole(long period, Stripe stripe, StripeReader all) {
+        requireRoomForWhole();
         firstWithWhole = 0;
         StripeLayout layout = stripe.layout();
         var out = new Encoder(layout.dataShards() * layout.storedBytes());

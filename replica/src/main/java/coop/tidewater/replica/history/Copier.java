@@ -148,6 +148,7 @@ final class Copier {
         if (shelf.hasWhole(number, section.stripe(stripe))) {
             return CompletableFuture.allOf();
         }
+        shelf.requireRoomForWhole();
         return stripes.whole(number, section, stripe).thenAccept(all -> {
             // An edition that was replaced meanwhile may have an erased text.
             if (state.periods().get(number).seal().orElseThrow().digest().equals(digest)) {

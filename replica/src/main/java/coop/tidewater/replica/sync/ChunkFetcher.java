@@ -7,15 +7,18 @@ import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.wire.Message;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -33,6 +36,9 @@ public final class ChunkFetcher {
     /** Asked for, and not yet found genuine. */
     private final Set<PieceId> underWay = new HashSet<>();
 
+    /** For those of them that ask for texts, the seats that have answered without. */
+    private final Map<PieceId, Set<Integer>> lackers = new HashMap<>();
+
     private List<PieceId> urgent = List.of();
     private int chunksLeft;
     private long keptChunks;
@@ -44,12 +50,14 @@ public final class ChunkFetcher {
         this.effects = effects;
         this.clock = clock;
         this.counters = counters;
+        downloader.takePagesFrom((id, seat) -> !isLackedBy(id, seat));
     }
 
     public void need(Shortfall shortfall) {
         if (shortfall.isAfresh()) {
             unasked.clear();
             underWay.clear();
+            lackers.clear();
             downloader.cancelIf(Message.AskPiece.class::isInstance);
             keptChunks = 0;
             keptBytes = 0;
@@ -74,10 +82,14 @@ public final class ChunkFetcher {
 
     public void checked(int peer, PieceId id, int bytes, Delivery delivery) {
         if (delivery == Delivery.STRIPPED && underWay.contains(id)) {
+            lackers.computeIfAbsent(id, _ -> new HashSet<>()).add(peer);
             downloader.report(peer, Offence.STRIPPED_PAGE);
             downloader.want(new Message.AskPiece(id), SLOW_MILLIS);
-        } else if (underWay.remove(id) && delivery == Delivery.FORGED) {
-            unasked.addFirst(id);
+        } else {
+            lackers.remove(id);
+            if (underWay.remove(id) && delivery == Delivery.FORGED) {
+                unasked.addFirst(id);
+            }
         }
         if (delivery == Delivery.FORGED) {
             counters.add(Mark.PIECES_FORGED);
@@ -106,6 +118,19 @@ public final class ChunkFetcher {
                 && downloader.wantIfRoom(new Message.AskPiece(unasked.getFirst()))) {
             underWay.add(unasked.removeFirst());
         }
+    }
+
+    /** Whether all that it still asks for are texts that every other seat has said it lacks too. */
+    public boolean lacksOnlyWhatAllLack(Roster roster, int self) {
+        return unasked.isEmpty()
+                && !underWay.isEmpty()
+                && underWay.stream()
+                        .allMatch(id -> roster.seats().stream()
+                                .allMatch(seat -> seat.id() == self || isLackedBy(id, seat.id())));
+    }
+
+    private boolean isLackedBy(PieceId id, int seat) {
+        return lackers.getOrDefault(id, Set.of()).contains(seat);
     }
 
     /** Empty if nothing is lacking. */

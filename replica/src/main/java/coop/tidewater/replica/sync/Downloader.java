@@ -24,6 +24,7 @@ import coop.tidewater.replica.wire.Message;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -73,6 +74,7 @@ public final class Downloader {
     private final TokenBucket downlink = new TokenBucket();
     private boolean isHeldBack;
     private Predicate<Peer> epochSources = _ -> true;
+    private BiPredicate<PieceId, Integer> mayHavePage = (_, _) -> true;
     private long snapshotHeight;
 
     /** @param blockRoomBytes for the blocks that are on their way. A longer one cannot be fetched, and is skipped by a snapshot */
@@ -91,6 +93,10 @@ public final class Downloader {
         epochSources = sources;
     }
 
+    void takePagesFrom(BiPredicate<PieceId, Integer> sources) {
+        mayHavePage = sources;
+    }
+
     private Predicate<Peer> holdersOf(Message.Request request) {
         return switch (request) {
             case Message.AskBlock block -> peer -> peer.height() >= block.height();
@@ -99,7 +105,8 @@ public final class Downloader {
             case Message.AskEpochs epochs -> epochSources.and(peer -> peer.epoch() > epochs.fromEpoch());
             case Message.AskPiece piece
             when piece.id().kind() != PieceId.Kind.POSTS -> peer -> peer.height() >= snapshotHeight;
-            case Message.AskPiece _, Message.AskOffer _, Message.AskAddresses _, Message.AskHistory _ -> _ -> true;
+            case Message.AskPiece page -> peer -> mayHavePage.test(page.id(), peer.id);
+            case Message.AskOffer _, Message.AskAddresses _, Message.AskHistory _ -> _ -> true;
         };
     }
 

@@ -14,6 +14,7 @@ import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
+import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.store.CellLog;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Run;
@@ -34,6 +35,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.ReadBack;
@@ -139,6 +141,15 @@ public final class RealLedger implements NodeLedger {
             logged.write(List.of(Run.of(table, 0, random.nextBoolean() ? record : new byte[0])));
             store.sync();
         });
+    }
+
+    /** As if it had fetched that post's block, which has no texts. Only while its node is down. */
+    public void loseText(long post) {
+        new CellLog(store)
+                .write(List.of(
+                        Run.of(Table.POST_BODIES, post, new byte[0]),
+                        Run.of(Table.MISSING_PAGES, post / Post.PER_PAGE, MissingPages.Lack.BODIES::encode)));
+        store.sync();
     }
 
     @Override
