@@ -230,12 +230,7 @@ public final class Disaster {
     }
 
     private void strike(List<Computer> struck, Supplier<Loss> losses, double chanceOfLateness) throws IOException {
-        keeper.running()
-                .ifPresent(life -> hasKeeperAWholeCopy = federation
-                                .monitor()
-                                .firstLacking(life.node().ledger(), 0)
-                                .isEmpty()
-                        || hasFetchedWhatItLacks(life.node().ledger()));
+        reviewTheKeeper();
         var victims = new ArrayList<>(struck);
         Collections.shuffle(victims, random);
         boolean losesPower = random.nextBoolean();
@@ -244,9 +239,9 @@ public final class Disaster {
         for (Computer victim : victims) {
             victim.stop(losesPower);
         }
-        Computer source = sourceForTheKeeper();
+        reviewTheKeeper();
         for (Computer victim : victims) {
-            boolean isSpared = victim.equals(keeper) || victim.equals(source);
+            boolean isSpared = victim.equals(keeper);
             boolean isLate = !isSpared && late.size() < (founders - 1) / 3 && random.nextDouble() < chanceOfLateness;
             Loss loss = isSpared || isLate ? Loss.NOTHING : losses.get();
             story.count(
@@ -284,13 +279,19 @@ public final class Disaster {
                 });
     }
 
-    /** The keeper itself, unless it has taken a snapshot since it was chosen, and has yet to fetch the blocks that it skipped. */
-    private Computer sourceForTheKeeper() {
-        if (keeper.wholeHeight() >= 0) {
-            return keeper;
+    /** One that has taken a snapshot since it was chosen, and has yet to fetch the blocks that it skipped, hands its part on. */
+    private void reviewTheKeeper() {
+        if (keeper.wholeHeight() < 0) {
+            story.count("keepers_that_were_filling_in", "node " + keeper);
+            keeper = Collections.max(seated(), Comparator.comparingLong(Computer::wholeHeight));
+            hasKeeperAWholeCopy = false;
         }
-        story.count("keepers_that_were_filling_in", "node " + keeper);
-        return Collections.max(seated(), Comparator.comparingLong(Computer::wholeHeight));
+        keeper.running()
+                .ifPresent(life -> hasKeeperAWholeCopy = federation
+                                .monitor()
+                                .firstLacking(life.node().ledger(), 0)
+                                .isEmpty()
+                        || hasFetchedWhatItLacks(life.node().ledger()));
     }
 
     private void startAll(boolean mayCrash) {
