@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A space whose members fill three levels of pages, through checkpoints and snapshots. */
 class LargeTreesTest {
@@ -95,6 +96,21 @@ class LargeTreesTest {
             pagesToRestore(restarted);
             assertThat(pagesOf(restarted)).isEqualTo(pagesOf(donor));
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-70: a snapshot deletes no page", withExceptions = AssertionError.class)
+    void pagesThatWereFreedDuringAnAbsenceLeaveTheDisk() {
+        MemoryStore disk = founded.copy();
+        Ledger ledger = open(disk);
+        act(1_000, 1_300, new Operation.Leave(0));
+        act(1_300, 1_600, new Operation.Leave(0));
+
+        pagesToRestore(ledger);
+
+        var stored = new AtomicInteger();
+        disk.scan(Table.TREE_PAGES, run -> stored.addAndGet(run.size()));
+        assertThat(stored).hasValue(pagesOf(ledger).size());
     }
 
     @Test

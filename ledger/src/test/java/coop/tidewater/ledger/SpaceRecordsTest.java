@@ -21,6 +21,7 @@ import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records in a space, and the payments that go with them. */
 class SpaceRecordsTest {
@@ -110,6 +112,19 @@ class SpaceRecordsTest {
                         write(BEN, delete("bens", 2))))
                 .containsExactly(NOT_IN_SPACE, NOT_IN_SPACE, NOT_IN_SPACE, DONE);
         assertThat(memoryOf(BEN)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-68: k-94, a record's value is part of a signed action",
+            withExceptions = AssertionError.class)
+    void aDeletedValueLeavesTheHistory() {
+        byte[] value = "where Ann lives".getBytes(StandardCharsets.UTF_8);
+        write(ANN, new RecordWrite.Put("a", 0, new SpaceRecord.Content(value, 0, false)));
+        write(ANN, delete("a", 1));
+
+        assertThat(ledger.blocks(1, Long.MAX_VALUE))
+                .noneSatisfy(block -> assertThat(block.body()).containsSequence(value));
     }
 
     @Test

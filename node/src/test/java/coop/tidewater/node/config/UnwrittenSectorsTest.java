@@ -116,6 +116,27 @@ class UnwrittenSectorsTest {
                         StoreException.class, e -> assertThat(e.isDamage()).isTrue());
     }
 
+    /** After a sync that failed, the cache may give bytes that the disk lacks. Only the log and the manifest are believed unsynced. */
+    @Test
+    void whatAnOpeningHasReadFromThoseTwoRestsOnNeitherAnyMore() throws IOException {
+        List<Path> read = FlatFolders.filesIn(data.ledger()).stream()
+                .filter(file -> file.equals(manifest) || file.toString().endsWith(".log"))
+                .toList();
+        assertThat(read).hasSizeGreaterThan(1);
+
+        Path afterAPowerCut;
+        try (RocksStore _ = RocksStore.open(data.ledger())) {
+            afterAPowerCut = data.copyLedgerToScratch();
+        }
+        for (Path file : read) {
+            Files.deleteIfExists(afterAPowerCut.resolve(file.getFileName()));
+        }
+
+        try (RocksStore store = RocksStore.open(afterAPowerCut)) {
+            assertThat(store.get(Table.CHECKPOINT, 0)).isPresent();
+        }
+    }
+
     private Path currentManifest() throws IOException {
         return data.ledger()
                 .resolve(Files.readString(data.ledger().resolve("CURRENT")).strip());
