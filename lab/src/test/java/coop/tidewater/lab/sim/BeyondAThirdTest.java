@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is still saved once over a third of the seats lose their disks together. */
 class BeyondAThirdTest {
@@ -176,6 +177,17 @@ class BeyondAThirdTest {
                 == 4);
 
         network.requireNothingLost();
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-2: too few shards are on any disk", withExceptions = AssertionError.class)
+    void postsOutlastMostShardsThoughNoSeatKeepsAWholeCopy() {
+        ShardedNetwork network = withHistory(4, 0);
+
+        loseTheShardsFrom(1, network);
+        network.run(60_000);
+
+        assertThat(readablePosts(network)).hasSize(2 * Post.PER_PAGE);
     }
 
     @Test
