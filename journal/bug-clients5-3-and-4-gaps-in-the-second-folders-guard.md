@@ -1,4 +1,4 @@
-# clients5-3 and clients5-4: A second folder still paid a part, or an unread reference, again
+# clients5-3, 4 and 7: A second folder still paid a part, an unread reference or a link again
 
 **Found by** a tester of the clients, on real nodes, in an attack on [k-23](bug-k-23-a-second-folder-paid-again.md)'s fix.
 
@@ -7,6 +7,9 @@
 
 **A reference that does not open,** after a recovery or because the payee erased it. It was compared as its sealed text, so a payee could switch the guard off. It now counts as equal, unless this folder sealed it and so knows better. The private copy of that comparison is gone.
 
+**A bill that was paid by hand, and then by its link,** or the reverse. A transfer neither leaves a mark nor is stopped by one. Only a pair of requests is now left to the ledger.
+A run's row and a collected rent are still not searched for.
+
 **Cost.** For 35 days after a recovery, the same amount to the same payee needs `--again`, whatever its reference.
 
-**Test.** `SlipsTest.aSecondFolderDoesNotPayTheSameReferenceAgain`. Both new checks were seen to fail.
+**Test.** `SlipsTest.aSecondFolderDoesNotPayTheSameReferenceAgain`. A check of each of the three was seen to fail.

@@ -58,6 +58,12 @@ abstract sealed class OutputFile implements ITypeConverter<Path> {
         }
     }
 
+    static final class OfEvidence extends OutputFile {
+        OfEvidence() {
+            super("evidence against a node", ".commons/evidence/");
+        }
+    }
+
     static final class OfStatement extends OutputFile {
         OfStatement() {
             super("a statement", start -> SavedStatement.formatOf(start).isPresent());

@@ -72,13 +72,20 @@ final class ReceiptCommand implements Task {
         return Optional.empty();
     }
 
-    private static Optional<ReceiptFile> fetch(LedgerClient client, Payment payment) {
-        return client.receipt(payment)
-                .handle((receipt, _) -> Optional.ofNullable(receipt).map(found -> client.fileOf(payment, found)))
-                .join();
+    /** A run that version 1 began is in the ledger without the sheet's references. */
+    private Optional<ReceiptFile> fetch(LedgerClient client, Payment row) {
+        return client.entryAt(position)
+                .handle((entry, _) -> Optional.ofNullable(entry))
+                .join()
+                .filter(entry -> entry.transaction() instanceof Payment paid
+                        && paid.payer() == row.payer()
+                        && paid.row() == row.row()
+                        && paid.recipient() == row.recipient()
+                        && paid.amount() == row.amount())
+                .map(entry -> client.fileOf(entry.transaction(), entry.receipt()));
     }
 
-    /** For a payment whose own receipt the nodes no longer keep, this is its batch's, which proves it too. */
+    /** For a payment whose own receipt no node gives, this is its batch's, which proves it too. */
     private ReceiptFile fromLog(LedgerClient client, List<RunFolder> folders) throws IOException {
         var found = new ArrayList<ReceiptLog.Entry>();
         for (RunFolder folder : folders) {

@@ -73,7 +73,9 @@ final class RosterCommands {
 
     @Command(name = "export-evidence", description = "Save the proof that a node lied.")
     void exportEvidence(
-            @Mixin Online online, @Parameters(paramLabel = "ID") int id, @Parameters(paramLabel = "FILE") Path file)
+            @Mixin Online online,
+            @Parameters(paramLabel = "ID") int id,
+            @Parameters(paramLabel = "FILE", converter = OutputFile.OfEvidence.class) Path file)
             throws IOException {
         try (Session session = online.open()) {
             Governance.Conviction newest = session.governance().convictions().reversed().stream()

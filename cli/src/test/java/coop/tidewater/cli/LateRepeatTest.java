@@ -37,6 +37,11 @@ class LateRepeatTest {
 
             assertThat(network.fails("pay @bills.csv --as alice --node " + later.listen()))
                     .contains("finished already, with 300 of 301 rows done");
+
+            Files.move(network.wallet().path().resolve("runs"), folder.resolve("lost"));
+            network.fails("pay @bills.csv --as alice --node " + later.listen());
+            assertThat(network.succeeds("receipt bills.csv 5 @row.receipt --node " + later.listen()))
+                    .contains("Eggs");
         }
     }
 }

@@ -280,6 +280,34 @@ class MirrorNoticesTest {
         }
     }
 
+    @Test
+    void aKeyThatIsBeingRemovedHearsOfThatButOfNoPayment(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var service = new Mock()) {
+            Address listen = Terminal.freePorts(1).api().getFirst();
+            door = URI.create("http://" + listen + "/v1/push");
+            network.succeeds("access guardians alice carol --as bob");
+            network.succeeds("key new spare");
+            try (var _ = RunningCommand.start(
+                    network,
+                    "mirror --coop 0 --as operator0 --push mailto:a@coop.test --listen %s --push-service %s"
+                            .formatted(listen, service.origin))) {
+                tables.await("select balance from accounts where account = 1", "1000");
+                assertThat(subscribe("bob", service.origin + "/bob", 5)).isEqualTo(200);
+                network.succeeds("access recover spare --for bob --as carol");
+                network.succeeds("access recover spare --for bob --as alice");
+                network.succeeds("pay bob 5 --as alice");
+                tables.await("select balance from accounts where account = 1", "1005");
+
+                assertThat(open(service.calls.take())).contains("\"topic\":\"access\"");
+                tables.await("select count(*) from push_queue", "0");
+                for (Called push : service.calls) {
+                    assertThat(open(push)).doesNotContain("payment");
+                }
+            }
+        }
+    }
+
     private SmallNetwork start(Path folder) throws IOException, GeneralSecurityException {
         var generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(256);

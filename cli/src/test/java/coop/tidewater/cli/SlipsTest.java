@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,11 @@ class SlipsTest {
     @Test
     void nothingIsSavedOverAKey(@TempDir Path folder) throws IOException {
         Path key = Files.writeString(folder.resolve("alice.key"), "secret");
-        assertThat(List.of("pay bob 1 --as alice --receipt ", "statement alice --out ", "member export alice "))
+        assertThat(List.of(
+                        "pay bob 1 --as alice --receipt ",
+                        "statement alice --out ",
+                        "member export alice ",
+                        "roster export-evidence 3 "))
                 .allMatch(line ->
                         new Terminal(folder).run("none", line + key).output().contains("is a key"));
     }
@@ -137,6 +142,16 @@ class SlipsTest {
             network.succeeds(boiler.replace("Boiler", "Gutter"));
             other.succeeds("laptop", part.replace("Roof 20", "Roof"));
             assertThat(other.succeeds("laptop", "balance alice")).contains("has 825 credits");
+
+            for (String name : List.of("Jam", "Tea")) {
+                String link = network.succeeds("link request bob 5 --reference " + name)
+                        .strip();
+                var ways = new ArrayList<>(List.of(
+                        pay.replace("25 --reference No.7", "5 --reference " + name),
+                        pay.replace("pay 1-95 25 --reference No.7", "link pay " + link + " 5")));
+                network.succeeds(name.equals("Jam") ? ways.removeFirst() : ways.removeLast());
+                assertThat(other.fails("laptop", ways.getFirst())).contains("nothing was signed", "--again");
+            }
         }
     }
 

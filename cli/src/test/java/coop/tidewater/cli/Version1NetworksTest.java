@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import coop.tidewater.cli.Version1Folder.Moment;
 import coop.tidewater.cli.demo.DemoNetwork;
@@ -54,9 +55,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,8 +69,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Networks that version 1 left at any moment are carried over as {@code commons up} does it, and then run. */
 @Tag("long")
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = Version1NetworksTest.MAX_SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class Version1NetworksTest {
+    static final int MAX_SECONDS = 180;
+
     /** Whatever the date, the nodes' clocks are past this, and so long past all that the fixtures hold. */
     private static final Instant LONG_AFTERWARDS = Instant.parse("2029-01-15T12:00:00Z");
 
@@ -214,8 +220,8 @@ class Version1NetworksTest {
         assertThat(balanceOf("bob")).isEqualTo(bob + 50);
     }
 
-    @Test
-    void theArchiveGoesOnAndAuditsRunTheBlocksOfBothVersions() throws Exception {
+    @TestFactory
+    Stream<DynamicTest> theArchiveGoesOnAndAuditsRunTheBlocksOfBothVersions() throws Exception {
         resume(Moment.VOTED);
         commons("space create Orchard --as alice");
         long height = client.read(new Query.OfGovernance()).join().block().height();
@@ -235,12 +241,14 @@ class Version1NetworksTest {
         }
         stop();
 
-        for (String what :
-                List.of("node0/node.conf", "node3/node.conf", "archive --founding-state @net/founding-state")) {
-            assertThat(new Terminal(folder).succeeds("net", "audit @net/" + what))
-                    .contains("Nothing differs")
-                    .doesNotContain("Only");
-        }
+        return DynamicTest.stream(
+                Stream.of("node0/node.conf", "node3/node.conf", "archive --founding-state @net/founding-state"),
+                what -> what,
+                what -> assertThat(assertTimeoutPreemptively(
+                                Duration.ofSeconds(MAX_SECONDS),
+                                () -> new Terminal(folder).succeeds("net", "audit @net/" + what)))
+                        .contains("Nothing differs")
+                        .doesNotContain("Only"));
     }
 
     private void resume(Moment moment) throws Exception {
@@ -284,8 +292,10 @@ class Version1NetworksTest {
                 .balance();
     }
 
-    private void commons(String line) {
+    private void commons(String line) throws IOException {
         new Terminal(folder).succeeds("net", line);
+        // It gives our client the command's position, so that no node answers it from before.
+        var _ = new Outbox(client, old.wallet().path());
     }
 
     private String refused(String line) {

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Looks on a payer's proved statement for what any of their devices has paid. It blocks, and fails if no node gives that statement. */
@@ -25,34 +26,40 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
     }
 
     /**
-     * A recent one after that position, of a kind whose repeat the ledger cannot tell from another payment.
+     * A recent one after that position, of which the ledger would not know the wish for a repeat.
      *
      * @param sealedHere opens what the asker has sealed, even if that has been erased
      */
-    public Optional<StatementLine> recentTransfer(
-            long after, Operation.Transfer terms, Function<Operation, Optional<Opening>> sealedHere) {
+    public Optional<StatementLine> recentTwinOf(
+            Operation wish, long after, Function<Operation, Optional<Opening>> sealedHere) {
+        Operation.Transfer terms = termsOf(wish).orElseThrow();
+        Predicate<Operation> isTwin = earlier -> earlier instanceof SealedTransfer
+                ? sealedHere
+                        .apply(earlier)
+                        .map(opening -> PaymentName.same(opening.text(), terms.reference()))
+                        .orElse(true)
+                : termsOf(earlier).isPresent() && !(leavesAMark(earlier) && leavesAMark(wish));
         return linesSince(Math.max(0, present.block().timeMillis() - RECENT.toMillis()))
                 .limit(RECENT_LINES)
                 .takeWhile(line -> line.position() > after)
-                .filter(line -> mayPay(line, terms))
-                .filter(line -> client.entryAt(line.position()).join().transaction() instanceof Action action
-                        && (action.operation() instanceof SealedTransfer
-                                || unguardedTermsOf(action.operation()).isPresent())
-                        && sealedHere
-                                .apply(action.operation())
-                                .map(opening -> PaymentName.same(opening.text(), terms.reference()))
-                                .orElse(true))
+                .filter(line -> mayPay(line, terms)
+                        && client.entryAt(line.position()).join().transaction() instanceof Action action
+                        && isTwin.test(action.operation()))
                 .findFirst();
     }
 
-    /** Of an ordinary transfer, or of a payment towards a claim. */
-    public static Optional<Operation.Transfer> unguardedTermsOf(Operation operation) {
-        return switch (operation) {
-            case Operation.Transfer transfer -> Optional.of(transfer);
-            case Operation.PayRequest part
-            when ClaimCode.in(part.madeSecond()).isPresent() -> Optional.of(part.transfer());
-            default -> Optional.empty();
-        };
+    /** Of a transfer or a request, if it has a reference. */
+    public static Optional<Operation.Transfer> termsOf(Operation operation) {
+        return (operation instanceof Operation.PayRequest request ? request.transfer() : operation)
+                                instanceof Operation.Transfer terms
+                        && !terms.reference().isEmpty()
+                ? Optional.of(terms)
+                : Optional.empty();
+    }
+
+    private static boolean leavesAMark(Operation operation) {
+        return operation instanceof Operation.PayRequest request
+                && ClaimCode.in(request.madeSecond()).isEmpty();
     }
 
     private Stream<StatementLine> linesSince(long fromMillis) {

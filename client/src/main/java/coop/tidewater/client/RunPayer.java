@@ -16,8 +16,10 @@ import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
@@ -90,12 +92,20 @@ public final class RunPayer {
 
     /** By row, why the ledger has left it out: it was paid already, or its claim has less left, or its rent has not begun. */
     public SortedMap<Integer, Verdict> skipped() {
-        BitSet batches = record().skipping();
         var skipped = new TreeMap<Integer, Verdict>();
+        receiptsOf(record().skipping())
+                .forEach((batch, receipt) -> receipt.outcome()
+                        .skipped()
+                        .forEach((place, why) -> skipped.put(batch * RunId.BATCH_ROWS + place, why)));
+        return skipped;
+    }
+
+    /** Of batches that are paid. Nodes soon stop finding a receipt by its id, but a statement's lines stay. */
+    public Map<Integer, Receipt> receiptsOf(BitSet batches) {
+        var found = new HashMap<Integer, Receipt>();
         if (batches.isEmpty()) {
-            return skipped;
+            return found;
         }
-        // Nodes soon stop finding a receipt by its id, but a statement's lines stay.
         Iterator<Response.Entry> signed = Statement.of(
                         client,
                         payer,
@@ -106,20 +116,16 @@ public final class RunPayer {
                 .filter(line -> line.flow() == StatementLine.Flow.NONE && line.verdict() == Verdict.DONE)
                 .map(line -> client.entryAt(line.position()).join())
                 .iterator();
-        for (int found = 0; found < batches.cardinality(); ) {
+        while (found.size() < batches.cardinality()) {
             Response.Entry entry = signed.next();
             if (entry.transaction() instanceof Action action
                     && action.operation() instanceof Operation.PayBatch batch
                     && batch.run().equals(run.id())
                     && batches.get(batch.index())) {
-                entry.receipt()
-                        .outcome()
-                        .skipped()
-                        .forEach((place, why) -> skipped.put(batch.index() * RunId.BATCH_ROWS + place, why));
-                found++;
+                found.put(batch.index(), entry.receipt());
             }
         }
-        return skipped;
+        return found;
     }
 
     /** After {@link #check}, it is in the form in which the ledger has it. Its payments' ids depend on that. */

@@ -372,11 +372,12 @@ public final class Outbox {
                 paid = paidElsewhereAfter(last.get().receipt(), request, intent.account());
             }
             operation = isUnguarded ? request.transfer() : Version1Forms.searched(request, client.verifier());
-        } else if (heedsOtherDevices) {
-            long after = last.map(own -> own.receipt().position()).orElse(0L);
-            paid = EqualPayments.unguardedTermsOf(operation)
-                    .filter(terms -> !terms.reference().isEmpty())
-                    .flatMap(terms -> transferredElsewhere(after, terms, intent));
+        }
+        if (paid.isEmpty()
+                && heedsOtherDevices
+                && EqualPayments.termsOf(operation).isPresent()) {
+            paid = transferredElsewhere(
+                    last.map(own -> own.receipt().position()).orElse(0L), intent);
         }
         if (paid.isPresent()) {
             if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
@@ -417,12 +418,13 @@ public final class Outbox {
                 .filter(line -> line.position() > own.position());
     }
 
-    private Optional<StatementLine> transferredElsewhere(long after, Operation.Transfer transfer, Intention intent) {
+    private Optional<StatementLine> transferredElsewhere(long after, Intention intent) {
         client.member(intent.account(), intent.key()).join(); // It explains a key that is not the account's.
         Reading<Account> own =
                 client.readNewest(new Query.OfAccount(intent.account())).join();
         try {
-            return new EqualPayments(client, intent.account(), own).recentTransfer(after, transfer, folder::openingOf);
+            return new EqualPayments(client, intent.account(), own)
+                    .recentTwinOf(intent.operation(), after, folder::openingOf);
         } catch (CompletionException noStatement) {
             return Optional.empty(); // Payments must go on while history is being mended.
         }

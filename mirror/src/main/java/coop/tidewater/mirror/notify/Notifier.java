@@ -20,6 +20,7 @@ public final class Notifier implements AutoCloseable {
         }
     }
 
+    final LedgerClient client;
     final List<Webhook> webhooks;
     final Optional<Push> push;
     final NoticeKeys keys;
@@ -36,6 +37,7 @@ public final class Notifier implements AutoCloseable {
             throw new IllegalArgumentException(
                     "two webhooks differ only in their passwords. End one with a mark such as #second, which is not sent");
         }
+        this.client = client;
         this.push = push;
         this.onTrouble = onTrouble;
         this.keys = new NoticeKeys(folder);

@@ -1,8 +1,11 @@
 package coop.tidewater.mirror.notify;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Cards;
+import coop.tidewater.client.Reading;
 import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.AccountCard;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -44,6 +47,7 @@ final class PushQueue {
 
     private enum Result {
         TAKEN,
+        WITHHELD,
         UNSUBSCRIBED,
         FAILED,
         /** Its service has asked for a pause. */
@@ -184,6 +188,9 @@ final class PushQueue {
                 .put("position", push.position)
                 .toString();
         try {
+            if (!push.place.topic.equals(Database.nameOf(Topic.ACCESS)) && !mayRead(to)) {
+                return Result.WITHHELD;
+            }
             Map<String, String> headers = Map.of(
                     "authorization",
                     notifier.keys.vapid(origin, means.contact(), Instant.now()),
@@ -207,6 +214,14 @@ final class PushQueue {
             notifier.onTrouble.accept(Courier.failureOf("a push", origin, e));
             return Result.FAILED;
         }
+    }
+
+    /** A key that a vote is about to remove may be a thief's. It may be the owner's too, so it still gets warnings. */
+    private boolean mayRead(PushSubscription to) {
+        Reading<AccountCard> card = Cards.of(notifier.client, to.account()).join();
+        return card.value()
+                .filter(found -> found.accessAt(card.block().timeMillis()).keeps(to.device()))
+                .isPresent();
     }
 
     void writeResults() {
