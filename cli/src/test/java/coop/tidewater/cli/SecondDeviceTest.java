@@ -32,7 +32,7 @@ class SecondDeviceTest {
                             "phone",
                             reference.isEmpty()
                                     ? thisWeek
-                                    : "pay 1-95 15 --reference Eggs --as alice --node "
+                                    : "pay 1-95 15 --reference Eggs --again 1 --as alice --node "
                                             + network.config().api());
 
             String refusal = network.fails(thisWeek + afterLastWeeks);
