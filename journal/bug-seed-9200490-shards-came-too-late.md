@@ -14,6 +14,8 @@ One question that ran out of time failed its whole period, whose other stripes w
 | Before | 144 | 22 MB | 111 s |
 | After | 7 | 10 MB | 40 s |
 
+[Another seed](bug-seed-10100180-a-flood-that-outlasted-its-window.md) then showed that this was too narrow, and has the rule that took its place. The figures above are of this first form.
+
 **Test.** `GathererTest.aRepairOutlastsTheQueueOfASeatThatKeepsAnswering`, seen to fail. The two cases after it have a silent seat and a liar.
 
 **Cost.** Where too few honest seats have a stripe, a liar can put off that try's failure from 5 s to a minute. Members' reads are as they were.

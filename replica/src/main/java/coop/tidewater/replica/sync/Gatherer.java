@@ -1,6 +1,7 @@
 package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.DOWNLOADS_PER_PEER;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
@@ -56,8 +57,11 @@ public final class Gatherer implements Seats {
 
     private static final int PASSED_OVER_MILLIS = 10_000;
 
-    /** For so long a repair asks a busy seat again. It must fail in the end, since a liar can seem busy for ever. */
-    private static final int BUSY_SEAT_MILLIS = 12 * STALL_MILLIS;
+    /** For so long a repair keeps its place in a busy seat's queue. It must fail in the end, since a liar can seem busy for ever. */
+    private static final int QUEUED_REPAIR_MILLIS = 12 * STALL_MILLIS;
+
+    /** A seat counts as busy, and not as silent, for so long after any answer. Its link may be thin, and others have their turns. */
+    private static final int BUSY_MILLIS = 4 * STALL_MILLIS;
 
     /** Repairs always get this, and besides whatever all other traffic leaves of the link. */
     private static final double REPAIR_SHARE_OF_LINK = 0.2;
@@ -70,8 +74,9 @@ public final class Gatherer implements Seats {
         final CompletableFuture<Optional<byte[]>> answer = new CompletableFuture<>();
 
         final CompletableFuture<Boolean> late = new CompletableFuture<>();
+        final List<CompletableFuture<?>> askers = new ArrayList<>(1);
         long sentMillis = -1;
-        boolean wasSeatBusy;
+        long repeatedMillis;
 
         Call(Peer peer, Message.AskHistory request, Urgency urgency) {
             this.peer = peer;
@@ -79,9 +84,27 @@ public final class Gatherer implements Seats {
             this.urgency = urgency;
         }
 
+        void send() {
+            repeatedMillis = clock.nowMillis();
+            peers.send(peer.id, request);
+        }
+
+        /** To give up would waste the answer when it comes, and all else that has been fetched for that period. */
+        boolean isWorthRepeating() {
+            return urgency == Urgency.REPAIR
+                    && clock.nowMillis() - sentMillis < QUEUED_REPAIR_MILLIS
+                    && clock.nowMillis() < busyUntilMillis.getOrDefault(peer.id, Long.MIN_VALUE)
+                    && !askers.stream().allMatch(CompletableFuture::isDone);
+        }
+
         void look() {
             long waitedMillis = clock.nowMillis() - sentMillis - 2 * peer.roundTripMillis();
-            if (waitedMillis > (request.question().isCostly() ? REBUILD_MILLIS : STALL_MILLIS)) {
+            // A seat drops a question that is not repeated within STALL_MILLIS.
+            if (clock.nowMillis() - repeatedMillis > STALL_MILLIS - SLOW_MILLIS && isWorthRepeating()) {
+                send();
+            }
+            long unrepeatedMillis = waitedMillis - (repeatedMillis - sentMillis);
+            if (unrepeatedMillis > (request.question().isCostly() ? REBUILD_MILLIS : STALL_MILLIS)) {
                 end(this, Optional.empty());
             } else if (!late.isDone()
                     && waitedMillis > (urgency == Urgency.READ ? READ_PATIENCE_MILLIS : STUCK_MILLIS)) {
@@ -106,7 +129,6 @@ public final class Gatherer implements Seats {
         int unanswered;
         int lateCalls;
         boolean haveAllAnswered = true;
-        long beganMillis;
 
         Gathering(StripeReader reader, ShardQuestion.Cells question, List<Integer> owners, Urgency urgency) {
             this.reader = reader;
@@ -116,7 +138,6 @@ public final class Gatherer implements Seats {
         }
 
         void begin() {
-            beganMillis = clock.nowMillis();
             IntStream.range(0, owners.size())
                     .filter(shard -> owners.get(shard) != ShardPlacement.VACANT)
                     .forEach(unasked::add);
@@ -159,21 +180,13 @@ public final class Gatherer implements Seats {
             awaited.add(shard);
             unanswered++;
             Call call = call(owners.get(shard), question.of(shard), urgency);
+            call.askers.add(done);
             call.late.thenRun(() -> unlessDone(shard, () -> lateCalls++));
             call.answer.thenAccept(answer -> unlessDone(shard, () -> {
                 unanswered--;
-                if (answer.isEmpty() && isWorthRepeating(call)) {
-                    unasked.add(shard);
-                } else {
-                    haveAllAnswered &= answer.isPresent();
-                }
+                haveAllAnswered &= answer.isPresent();
                 answer.filter(bytes -> bytes.length > 0).ifPresent(bytes -> take(call.peer, bytes));
             }));
-        }
-
-        /** A seat that gave other answers meanwhile has a queue. To fail would throw away all that its thin link has carried for this period. */
-        boolean isWorthRepeating(Call call) {
-            return urgency == Urgency.REPAIR && call.wasSeatBusy && clock.nowMillis() - beganMillis < BUSY_SEAT_MILLIS;
         }
 
         void unlessDone(int shard, Runnable news) {
@@ -226,6 +239,7 @@ public final class Gatherer implements Seats {
             asked.add(seat);
             openCalls++;
             Call call = call(seat, question, urgency);
+            call.askers.add(done);
             call.answer.thenAccept(answer -> heard(seat, answer));
             call.late.thenRun(this::askAnother);
         }
@@ -251,6 +265,7 @@ public final class Gatherer implements Seats {
 
     private final Map<SendQueue.Lane, Slices> slices = new EnumMap<>(SendQueue.Lane.class);
     private final Map<Integer, Long> lateMillis = new HashMap<>();
+    private final Map<Integer, Long> busyUntilMillis = new HashMap<>();
     private final Queue<Repair> repairs = new ArrayDeque<>();
     private final TokenBucket repairBytes = new TokenBucket();
     private long lookMillis;
@@ -317,7 +332,7 @@ public final class Gatherer implements Seats {
                 .filter(call -> call.sentMillis < 0)
                 .forEach(call -> {
                     call.sentMillis = clock.nowMillis();
-                    peers.send(seat, call.request);
+                    call.send();
                 });
     }
 
@@ -335,9 +350,9 @@ public final class Gatherer implements Seats {
     }
 
     public void receive(int peer, Message.AskHistory request, Message.Slice slice) {
+        busyUntilMillis.put(peer, clock.nowMillis() + BUSY_MILLIS);
         Call call = callsTo(peer).get(request);
         if (call != null) {
-            callsTo(peer).values().stream().limit(CALLS_PER_PEER).forEach(sent -> sent.wasSeatBusy = true);
             counters.add(Counters.Mark.HISTORY_BYTES_FETCHED, slice.bytes().length);
             slices.computeIfAbsent(SyncServer.laneOf(request), _ -> new Slices(UNCHECKED_BYTES, this::isFit))
                     .join(peer, slice)

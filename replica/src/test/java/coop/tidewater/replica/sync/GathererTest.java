@@ -66,6 +66,23 @@ class GathererTest {
         assertThat(repairs).allSatisfy(repair -> assertThat(repair).isCompleted());
     }
 
+    /** Seed 10100180. The seat's thin link is taken up by others' answers. */
+    @Test
+    void soDoesAQuestionForAPeriodsContentsThoughTheAnswersAreFarApart() {
+        var _ = repairFromSeat1(0);
+        answerAfterASecond(node.sent.getLast());
+        var request = new Message.AskHistory(new ShardQuestion.ContentsOf(0, Hash.ZERO));
+        CompletableFuture<byte[]> contents = ask(new ArrayList<>(List.of(1)), request.question());
+        run(3 * STALL_MILLIS, Integer.MAX_VALUE, new byte[0]);
+        gatherer.receive(1, request, Message.Slice.of(request, new byte[] {7}).getFirst());
+
+        assertThat(contents.resultNow()).containsExactly(7);
+        assertThat(node.sent)
+                .as("the repeats that keep its place")
+                .filteredOn(sent -> sent.message().equals(request))
+                .hasSize(4);
+    }
+
     @Test
     void butNotASeatThatIsSilent() {
         CompletableFuture<StripeReader> repair = repairFromSeat1(0);
