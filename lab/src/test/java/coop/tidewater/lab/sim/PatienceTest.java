@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.List;
@@ -38,6 +39,33 @@ class PatienceTest {
             assertThat(violation.promise()).isEqualTo(Promise.P6);
             assertThat(violation.examples().getFirst()).contains("motions");
         });
+    }
+
+    /** Seed 10100180. An emptied node gets no shards until second 150, while a thin link carries the flood for 10 s or for minutes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsGetMoreTimeOnlyWhileASmuggledFloodIsStillCarried(boolean isLong) {
+        var flood = new HostileMembers(
+                List.of(0), HostileMembers.Abuse.LONG_POSTS, true, isLong ? 1_500 : 100, Micros.ofSeconds(21));
+        Result result = new Script(4)
+                .asAmong300()
+                .withActionsPerSecond(20)
+                .during(20, 21, flood)
+                .during(18, 19, new SimFault.LostDisk(List.of(3), SimFault.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
+                .during(19.01, 20, new SimFault.ForGood(new Wiretap(3, machine -> new Middleman() {
+                    @Override
+                    public void outgoing(int peer, Message message, Channel links) {
+                        if (!(message instanceof Message.AskHistory) || machine.nowMillis() >= 150_000) {
+                            links.pass(peer, message);
+                        }
+                    }
+                })))
+                .run(18);
+
+        assertThat(result.violations())
+                .hasSize(isLong ? 0 : 1)
+                .allMatch(violation -> violation.examples().getFirst().contains("its shards"));
+        assertThat(result.simulatedMicros() > Micros.ofSeconds(150)).isEqualTo(isLong);
     }
 
     /** Whether they are through within the two minutes, or go on beyond. */
