@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,27 @@ class RetryStormTest {
 
         gateway.unsentBytes = 0;
         assertThat(gateway.ask(repeat)).singleElement().isInstanceOf(Response.Receipted.class);
+    }
+
+    /** The fixed client's retries, after a wait of six seconds. The aim is nine tenths of the goodput. */
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-53: a connection that is not behind still gets a receipt for each copy",
+            withExceptions = AssertionError.class)
+    void aDozenCopiesOfEachActionCostLittleGoodput() {
+        assertThat(nanosForReceipts(12)).isLessThan(nanosForReceipts(0) * 10 / 9);
+    }
+
+    private long nanosForReceipts(int copies) {
+        long beganNanos = door.nowNanos;
+        List<Action> actions = Stream.generate(() -> node.payment(0)).limit(50).toList();
+        for (Action action : actions) {
+            gateway.send(List.of(new Request.Submit(action.toItem())));
+            gateway.send(Collections.nCopies(copies, new Request.Submit(action.toItem(), true)));
+        }
+        node.order(actions);
+        gateway.awaitAnswers();
+        return door.nowNanos - beganNanos;
     }
 
     private final class Gateway extends OneThreadDoor.Wire {
