@@ -15,4 +15,11 @@ With no seat to spare a round needs an event of every survivor, so it lasts as l
 
 **The slow return** may have had the cause of [k-54](bug-k-54-a-ledger-that-gained-nothing.md), which is mended. That was not shown.
 
-**Test.** None: these runs keep the promise of 5 s.
+**The stop of certificates** shows once the simulated ledgers are as slow as the real ones were, which replayed twice the peak. The simulator's usual ones apply four times the peak.
+
+    ./commons sim --workload workloads/crashes.json --client library --nodes 10 --rate-factor 0.0025 --member-factor 0.002 --apply-micros 5000
+
+Under seed 1 the slowest ledger is 47 blocks behind when two nodes are paused. Rounds go on, but no block is certified for over 5 s, and the p99 is 11.9 s. Seeds 2 and 3 have 1.0 s.
+No fix was tried. It takes quicker ledgers, or the weaker certificates that [880](880-three-hundred-real-nodes-after-quick-returns.md) rejects.
+
+**Test.** `SlowReturnTest`, expected to fail.

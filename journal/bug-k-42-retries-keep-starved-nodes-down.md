@@ -28,6 +28,6 @@ Before, 13,370 reads were given up, and the load was not caught up with until se
 There the runner itself had fallen behind with its retries, and left the answers in its sockets for seconds. A client that retries faster than it can read stays slow, whatever the node does.
 
 **k-53 and k-99** were not rerun, since they take 16 to 32 cores. In [824](824-what-a-backlog-waits-for.md) the queue also stood at the doors, and most of the intake was for copies of applied actions, which is the second cause here.
-In [886](886-one-node-of-300-on-a-starved-host.md) the node had cores to spare and the runner called itself a bottleneck, as in the worse runs. Both stay open, and neither has a test, which would have to be timed.
+In [886](886-one-node-of-300-on-a-starved-host.md) the node had cores to spare and the runner called itself a bottleneck, as in the worse runs. Both stay open, and only [k-53](bug-k-53-a-receipt-for-each-copy.md) has a test.
 
 **A wrong guess** was that the refusals themselves are the unsent bytes. Each takes about eight.

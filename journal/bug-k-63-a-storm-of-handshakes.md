@@ -15,4 +15,16 @@ No run showed what those nodes can carry without a storm.
 
 So that is not the only cause. The runner had run out of sockets in all three runs, and may have been one.
 
+**Reproduced with a control.** One real node on one core had an RSA key and only the quick compiler, so that a small generator could fill two thirds of it. Each device fetched the genesis, and opened another connection after each second, four at most.
+At 100 devices a second the median wait was about 50 ms. After a pause of 5 s it was 20 s, at which devices give up, and still 4 to 6 s when the load ended 20 s later. The machine had other work.
+
+| Tried, one run each | The model | The real node |
+|---|---|---|
+| [Noticing that a client has hung up](bug-hang-up-unnoticed.md), which the door had not done in any run above. Kept | It always did | No better, with a longer key at 60 devices a second |
+| That, and the newcomers' debt | Cured | No better, likewise |
+| A first turn that has waited 250 ms gives way to newer ones | 19 s | Worse |
+| That, and first turns give way to later ones | Cured | Worse. On two cores, at 120 a second, the median was down to 1.3 s after 15 s; that had no control |
+
+The handshakes' threads have a low priority, so on one core the I/O thread may have starved them. That was not shown.
+
 **Test.** `HandshakeStormTest.andOneOfFiveSeconds`, expected to fail. It has the real door's queues in simulated time, and requests in place of TLS.

@@ -20,7 +20,7 @@ class SlowReturnTest {
 
     @Test
     @ExpectedToFail(
-            value = "bug-k-41: the killed third is still behind when the next fault comes",
+            value = "bug-k-41: ledgers are still behind when the next fault comes",
             withExceptions = AssertionError.class)
     void receiptsComeWithinFiveSecondsThroughOneFaultAfterAnother() {
         Scenario crashes = Scenario.of(Workload.read(Path.of("../workloads/crashes.json")));
