@@ -24,7 +24,7 @@ record RoundActions(List<Action> all, BitSet deferred) {
     private static final int MANY_TOUCHES = 1_500;
 
     static RoundActions of(List<CheckedEvent> events, State state, BlockHeader last, long timeMillis) {
-        var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis);
+        var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis, state.version());
         var actions = new ArrayList<Action>();
         events.forEach(event -> actions.addAll(event.actions()));
         state.prefetchAccounts(signersInSpaces(actions));
@@ -93,7 +93,8 @@ record RoundActions(List<Action> all, BitSet deferred) {
         var touches = new Touches(
                 state::certifiedAccount,
                 state::certifiedSpace,
-                state.anchor().header().timeMillis());
+                state.anchor().header().timeMillis(),
+                Version.newest());
         Collection<List<Touches.Touch>> wanted = byOwner(event.actions().stream()
                 .flatMap(action -> touches.of(action).stream())
                 .limit(TouchRation.LEAST_PER_BLOCK / 4));

@@ -6,6 +6,7 @@ import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Liars aim at trees with all that their events hold. */
@@ -64,7 +66,7 @@ class TouchRationTest {
 
     @Test
     void aBatchThatNeedsMoreThanANodesPartHasItsTurnAndARecoveryNeverWaits() {
-        List<Touches.Touch> one = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0)
+        List<Touches.Touch> one = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0, Version.newest())
                 .of(requests(5, 1).getFirst())
                 .subList(0, 1);
         Action other = requests(5, 1).getFirst();
@@ -106,7 +108,8 @@ class TouchRationTest {
                     return Optional.empty();
                 },
                 _ -> Optional.empty(),
-                0);
+                0,
+                Version.newest());
 
         BitSet neverTried = RoundTouches.of(events, touches, 0, 0).deferred();
         assertThat(reads).hasValueLessThan(2 * TouchRation.LEAST_PER_BLOCK);
@@ -141,10 +144,25 @@ class TouchRationTest {
                 Operation.Publish.unsalted(Town.COMMONS, new byte[1]),
                 new Operation.Vote(3, Motion.HALT))) {
             Action action = town.unsigned(3, tablet.publicKey(), town.nextNumber(3), Action.NO_EXPIRY, ordinary);
-            assertThat(new Touches(state.accounts()::get, state.spaces()::get, town.nowMillis()).of(action))
+            assertThat(new Touches(state.accounts()::get, state.spaces()::get, town.nowMillis(), Version.newest())
+                            .of(action))
                     .isEmpty();
             assertThat(rules.apply(action).map(Outcome::verdict)).contains(Verdict.DONE);
         }
+    }
+
+    @Test
+    void aRemovalThatKeepsBansTouchesWhatAnyOtherDoes() {
+        var touches = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0, Version.newest());
+
+        assertThat(Stream.of(false, true)
+                        .map(keepsBan ->
+                                touches.of(town.action(1, new Operation.Expel(Town.COMMONS, 3, false, keepsBan))))
+                        .map(all -> all.stream()
+                                .map(touch -> Hash.of(touch.key().get()))
+                                .toList())
+                        .distinct())
+                .hasSize(1);
     }
 
     private List<Action> requests(long payer, int count) {

@@ -39,7 +39,8 @@ import java.util.stream.Stream;
  * The places in trees that an action may read or write. They follow from its bytes and from records in memory, so they can be counted
  * against the {@link TouchRation} and fetched before it is applied. An ordinary payment or post has none, and nor has a halt.
  */
-public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Optional<Space>> spaces, long timeMillis) {
+public record Touches(
+        LongFunction<Optional<Account>> accounts, LongFunction<Optional<Space>> spaces, long timeMillis, int version) {
     /**
      * @param key is worked out only to fetch it, since counting must cost little
      * @param following how many of the entries from there on may be read too
@@ -88,7 +89,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.Invite(long space, long guest) -> ofMember(signer, guest, space, Sorts.LISTINGS);
             case Operation.SetRole set -> ofMember(signer, set.member(), set.space(), Sorts.MODERATORS);
             case Operation.Expel expel ->
-                ofMember(signer, expel.encodedMember(), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
+                ofMember(signer, expel.memberUnder(version), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
             case Operation.SeatBoard seating ->
                 all(
                         PollTouches.of(signer, seating).stream(),

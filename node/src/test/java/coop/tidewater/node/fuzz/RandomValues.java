@@ -74,7 +74,6 @@ final class RandomValues {
             Operation.Publish.class,
             SealedTransfer.class,
             Operation.OfferAccount.class,
-            Operation.Expel.class,
             BlockBody.class,
             BlockBody.Entry.class,
             Event.class,

@@ -2,6 +2,7 @@ package coop.tidewater.protocol.action;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Kind.Creates;
 import coop.tidewater.protocol.action.Kind.Funding;
 import coop.tidewater.protocol.action.Kind.Retry;
@@ -137,6 +138,7 @@ public sealed interface SpaceOperations permits Operation {
 
         public Expel {
             require(!(bans && keepsBan), "an expulsion either bans or only removes");
+            require(bans || keepsBan || member < KEEPS_BAN, "no account has so high a number");
         }
 
         public Expel(long space, long member, boolean bans) {
@@ -144,15 +146,16 @@ public sealed interface SpaceOperations permits Operation {
         }
 
         private static Expel decode(Decoder in) {
-            var read = new Expel(in.varint(), in.varint(), in.flag());
-            return read.bans || read.member < KEEPS_BAN
-                    ? read
-                    : new Expel(read.space, read.member - KEEPS_BAN, false, true);
+            long space = in.varint();
+            long member = in.varint();
+            boolean bans = in.flag();
+            boolean keepsBan = !bans && member >= KEEPS_BAN;
+            return new Expel(space, keepsBan ? member - KEEPS_BAN : member, bans, keepsBan);
         }
 
-        /** Whom version 2 takes it to name. */
-        public long encodedMember() {
-            return keepsBan ? member + KEEPS_BAN : member;
+        /** Whom the rules of that version take it to name. */
+        public long memberUnder(int version) {
+            return keepsBan && version < Version.THIRD ? member + KEEPS_BAN : member;
         }
 
         @Override
@@ -162,7 +165,7 @@ public sealed interface SpaceOperations permits Operation {
 
         @Override
         public void encodeFields(Encoder out) {
-            out.varint(space).varint(encodedMember()).flag(bans);
+            out.varint(space).varint(memberUnder(Version.SECOND)).flag(bans);
         }
     }
 
