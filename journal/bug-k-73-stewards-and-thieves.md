@@ -22,8 +22,4 @@ Each pair of histories below has the same state and actions, so no rule can allo
 | A thief votes with the owner's key and one of two guardians | The owner votes with one guardian, while a thief has her other key and the second guardian is away |
 | A thief votes with a trustee's first key | That trustee votes |
 
-## Open
-
-**A delay runs on while the network is stalled.** Holding block time back for the stall would let late ballots and expired actions in. `ObjectionsTest.anOwnerCanStillObjectAfterAStallAsLongAsTheDelay` is expected to fail.
-
-One fix was built: a block that comes over an hour after the last puts every running delay off by that gap. That test then passed. But `commons up --days-ahead`, which is how a user tries a recovery, makes the very same blocks, so no delay would end there. The tests pass time in that way too, and 28 of 69 in four classes failed. It also reads every account in one block. It was withdrawn. A fix is possible, but needs a setting in the genesis that tells a trial network from a real one.
+[k-76](bug-k-76-a-delay-ran-on-in-a-stall.md) has the delay that ran on in a stall.

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -52,7 +53,7 @@ final class LongLife {
     private final Deque<Deed> waiting = new ArrayDeque<>();
 
     LongLife(int version, long seed) {
-        town = Town.inVersion(version);
+        town = version == Version.SECOND ? Town.real(version) : Town.inVersion(version);
         ledger = town.open();
         folk = new Townsfolk(new Random(seed), town, ledger);
         var money = new RandomMoneyDeeds(folk);

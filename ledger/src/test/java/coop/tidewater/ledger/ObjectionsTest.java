@@ -14,10 +14,10 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one key can always do, and what it cannot do alone. */
 class ObjectionsTest {
@@ -66,13 +66,53 @@ class ObjectionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-73: a delay runs on in a stall (k-76)", withExceptions = AssertionError.class)
     void anOwnerCanStillObjectAfterAStallAsLongAsTheDelay() {
-        attempt(new Operation.Vote(OWNER, new Motion.Appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY))));
-        attempt(new Operation.Recover(OWNER, NewKey.forRotation(Town.key("thief"), OWNER)));
-        town.pass(DELAY.toMillis());
+        Town real = Town.real(Version.THIRD);
+        Ledger stalled = stalledDuringATheft(real, DELAY.toMillis());
 
-        assertThat(attempt(HALT)).contains(Verdict.DONE);
+        assertThat(real.attempt(stalled, OWNER, Town.keyOf(OWNER), HALT)).contains(Verdict.DONE);
+    }
+
+    @Test
+    void aStallPutsADelayOffByItsLengthAndRevivesNone() {
+        Town real = Town.real(Version.THIRD);
+        Ledger stalled = stalledDuringATheft(real, 3 * DELAY.toMillis());
+        long dueMillis = real.nowMillis() + DELAY.toMillis();
+
+        while (real.nowMillis() < dueMillis) {
+            assertThat(isStillTheOwners(real, stalled)).isTrue();
+            real.pass(Duration.ofMinutes(10).toMillis());
+        }
+        assertThat(isStillTheOwners(real, stalled)).isFalse();
+        real.pass(DELAY.toMillis());
+        assertThat(isStillTheOwners(real, stalled)).isFalse();
+    }
+
+    @Test
+    void inADemoOrUnderVersion2ALeapOfTheClocksEndsADelay() {
+        assertThat(List.of(town, Town.real(Version.SECOND)))
+                .noneMatch(each -> isStillTheOwners(each, stalledDuringATheft(each, DELAY.toMillis())));
+    }
+
+    private static Ledger stalledDuringATheft(Town town, long millis) {
+        Ledger ledger = town.open();
+        town.perform(
+                ledger,
+                OWNER,
+                new Operation.Vote(OWNER, new Motion.Appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY))));
+        town.perform(ledger, OWNER, new Operation.Recover(OWNER, NewKey.forRotation(Town.key("thief"), OWNER)));
+        town.pass(millis);
+        return ledger;
+    }
+
+    /** After an empty block. */
+    private static boolean isStillTheOwners(Town town, Ledger ledger) {
+        town.order(ledger);
+        return ledger.account(OWNER)
+                .orElseThrow()
+                .accessAt(town.nowMillis())
+                .keys()
+                .contains(Town.keyOf(OWNER).publicKey());
     }
 
     @Test

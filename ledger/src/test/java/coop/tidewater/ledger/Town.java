@@ -102,8 +102,23 @@ final class Town {
 
     /** @param past gives each member's record, by its number, what it is founded with */
     static Town inVersion(int version, BiFunction<Long, Account, Account> past) {
+        return named(Genesis.DEMO_NAME, version, past);
+    }
+
+    /** Unlike the others it is no demo, so time that passes without blocks is a stall. */
+    static Town real(int version) {
+        return named("town", version, (_, member) -> member);
+    }
+
+    private static Town named(String name, int version, BiFunction<Long, Account, Account> past) {
         return new Town(founded -> found(
-                Founding.inStore(founded, FOUNDED_MILLIS), 4, Genesis.Discipline.STANDARD, OLD_POSTS, version, past));
+                Founding.inStore(founded, FOUNDED_MILLIS),
+                name,
+                4,
+                Genesis.Discipline.STANDARD,
+                OLD_POSTS,
+                version,
+                past));
     }
 
     private Town(Function<MemoryStore, Genesis> founder) {
@@ -119,11 +134,12 @@ final class Town {
     }
 
     static Genesis found(Founding founding, int seats, Genesis.Discipline discipline, int oldPosts) {
-        return found(founding, seats, discipline, oldPosts, Version.newest(), (_, member) -> member);
+        return found(founding, Genesis.DEMO_NAME, seats, discipline, oldPosts, Version.newest(), (_, member) -> member);
     }
 
     private static Genesis found(
             Founding founding,
+            String name,
             int seats,
             Genesis.Discipline discipline,
             int oldPosts,
@@ -145,7 +161,7 @@ final class Town {
                     IntStream.range(0, seats)
                             .mapToObj(id -> candidate(id, "node").seat())
                             .toList());
-            return founding.finish("town", roster, discipline);
+            return founding.finish(name, roster, discipline);
         }
     }
 

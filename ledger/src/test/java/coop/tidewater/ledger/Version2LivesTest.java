@@ -28,7 +28,7 @@ class Version2LivesTest {
     }
 
     private static Optional<String> firstDifference(List<Version2Lives.Step> life) {
-        try (Ledger ledger = Town.inVersion(Version.SECOND).open()) {
+        try (Ledger ledger = Town.real(Version.SECOND).open()) {
             for (Version2Lives.Step step : life) {
                 long height = step.round().applyTo(ledger).block().header().height();
                 if (Version2Lives.markOfNewest(ledger) != step.blockMark()) {

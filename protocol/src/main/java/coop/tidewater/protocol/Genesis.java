@@ -15,6 +15,9 @@ import java.util.Optional;
 public final class Genesis {
     public static final int MAX_NAME_BYTES = 100;
 
+    /** Of a network that is only for trying things, whose clocks may be set ahead to let time pass. */
+    public static final String DEMO_NAME = "Demo";
+
     private static final String DOMAIN = "commons/genesis/1";
 
     private static final int SUSPENDS = 1;
@@ -66,6 +69,10 @@ public final class Genesis {
 
     public String name() {
         return name;
+    }
+
+    public boolean isDemo() {
+        return name.equals(DEMO_NAME);
     }
 
     public Roster roster() {

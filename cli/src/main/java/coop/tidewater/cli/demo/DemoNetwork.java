@@ -146,7 +146,7 @@ public final class DemoNetwork {
                         Archives.NONE.requiring(1).with(new Archives.Archive(account, "http://" + archive.get())));
             }
             crowd.accept(founding);
-            return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
+            return founding.finish(Genesis.DEMO_NAME, roster, Genesis.Discipline.STANDARD);
         }
     }
 

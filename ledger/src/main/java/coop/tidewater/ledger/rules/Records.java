@@ -66,6 +66,11 @@ public interface Records {
 
         Optional<T> get(long number);
 
+        /** For a pass over all records, since the block remembers each that it gets. It may miss what the open block has set. */
+        default T peek(long number) {
+            return get(number).orElseThrow();
+        }
+
         void set(long number, T record);
 
         /** Gives the new record's number. */

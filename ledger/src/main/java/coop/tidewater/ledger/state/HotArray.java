@@ -137,6 +137,11 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     }
 
     @Override
+    public T peek(long number) {
+        return Decoder.whole(cells.get(number), decode);
+    }
+
+    @Override
     public void set(long number, T record) {
         open.set(Objects.checkIndex(number, count), record);
     }
