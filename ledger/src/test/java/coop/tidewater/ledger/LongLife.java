@@ -1,7 +1,7 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.ledger.Townsfolk.Deed;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;

@@ -563,6 +563,28 @@ class MembersVotesTest {
     }
 
     @Test
+    void alsoIfAnotherBoardHasComeByTheClock() {
+        long election = won(adoptBylaws(), slate(1, 2));
+        town.pass(HOUR_MILLIS);
+        seat(election);
+        giveKeyBack(1, 2);
+        adopt(Optional.empty());
+        Board guardians = Board.ofGuardians(AccessTest.trustees(1, 2, 3, 4, 5), 2, Duration.ofHours(1));
+        assertThat(LongStream.of(1, 2)
+                        .mapToObj(officer ->
+                                perform(officer, new Operation.Vote(TREASURY, new Motion.Appoint(guardians)))))
+                .containsOnly(DONE);
+        makeTreasury();
+        town.pass(Poll.SEATING.toMillis());
+
+        assertThat(perform(1, new Operation.AdoptBylaws(TREASURY, Optional.empty())))
+                .isEqualTo(DONE);
+
+        assertThat(memoryOf(TREASURY))
+                .isEqualTo(Prices.of(ledger.account(TREASURY).orElseThrow().accessAt(0)));
+    }
+
+    @Test
     void seatingTakesNoMoreMemoryThanTheBylawsHold() {
         long election = won(adoptBylaws(), slate(3, 4, 5, 6, 7));
         town.pass(HOUR_MILLIS);

@@ -14,6 +14,7 @@ import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.poll.Slate;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.Optional;
 
@@ -188,7 +189,12 @@ record ElectionRules(
             rolls.addUses(next.space(), next.roll(), 1);
         });
         trees.of(Sorts.CONSTITUTION, treasury).set(true, after);
-        Board board = electorate.accessOf(treasury).board();
+        // It was charged by the board in its record. A motion that has come due is priced when it is written down.
+        Board board = records.accounts()
+                .get(treasury)
+                .flatMap(Account::extended)
+                .map(Access::board)
+                .orElse(Board.NONE);
         meter.hold(treasury, Prices.of(after, board) - Prices.of(before, board));
     }
 
