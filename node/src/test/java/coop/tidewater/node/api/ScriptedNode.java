@@ -103,6 +103,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     volatile Consumer<byte[]> link = _ -> {};
     volatile Executor signatures;
     volatile DoorClock clock = Host.super.clock();
+    volatile long ioThreadId;
     long timeMillis = 1000;
 
     private final int members;
@@ -313,6 +314,12 @@ final class ScriptedNode implements Host, AutoCloseable {
     @Override
     public NodeStatus status() {
         return new NodeStatus(0, phase, "", 3, 4, 0, 0);
+    }
+
+    @Override
+    public Optional<Response> release(Response response) {
+        ioThreadId = Thread.currentThread().threadId();
+        return Optional.of(response);
     }
 
     @Override

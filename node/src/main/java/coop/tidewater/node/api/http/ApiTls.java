@@ -6,6 +6,7 @@ import coop.tidewater.node.config.NodeConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
@@ -16,6 +17,7 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /** TLS for clients, by BoringSSL wherever its library loads. A renewed certificate is taken up by the next connection, without a restart. Only the I/O thread asks. */
@@ -68,13 +70,28 @@ public final class ApiTls {
                 files.key().toFile().lastModified());
     }
 
+    /** The JDK answers any number of TLS 1.3's key updates, on the I/O thread and where nothing counts them. BoringSSL has a limit. */
+    static SslContext contextOf(NodeConfig.Tls files, SslProvider provider) throws SSLException {
+        return SslContextBuilder.forServer(
+                        files.certificate().toFile(), files.key().toFile())
+                .sslProvider(provider)
+                .protocols(provider == SslProvider.JDK ? List.of("TLSv1.2") : List.of("TLSv1.3", "TLSv1.2"))
+                .build();
+    }
+
+    /** For an engine that has shaken hands. It never does so again, which BoringSSL refuses by itself. */
+    static SslHandler handlerOf(SslContext context, SSLEngine engine) {
+        if (context instanceof JdkSslContext) {
+            engine.setEnabledCipherSuites(new String[0]);
+        }
+        var handler = new SslHandler(engine);
+        handler.setHandshakeTimeoutMillis(0);
+        return handler;
+    }
+
     private static SslContext load(NodeConfig.Tls files) throws IOException {
         try {
-            SslContext loaded = SslContextBuilder.forServer(
-                            files.certificate().toFile(), files.key().toFile())
-                    .sslProvider(PROVIDER)
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
+            SslContext loaded = contextOf(files, PROVIDER);
             if (loaded.sessionContext() instanceof OpenSslSessionContext sessions) {
                 // Clients keep their own sessions, as tickets under a key that the library makes and rotates.
                 sessions.setSessionCacheEnabled(false);

@@ -22,6 +22,11 @@ final class Chunks implements Responder {
     interface Format {
         void write(Ticket ticket, Response response, Encoder out);
 
+        /** As {@link Responder#prepare}. */
+        default Consumer<Encoder> prepare(Ticket ticket, Response response) {
+            return out -> write(ticket, response, out);
+        }
+
         /** Writes what it has kept back. */
         default void finish(Encoder out) {}
     }
@@ -62,13 +67,37 @@ final class Chunks implements Responder {
     }
 
     static Format jsonLines() {
-        return (ticket, response, out) -> out.raw(
-                Json.line(Json.object().put("index", ticket.tag()).setAll(Json.of(ticket.request(), response))));
+        return new Format() {
+            @Override
+            public void write(Ticket ticket, Response response, Encoder out) {
+                prepare(ticket, response).accept(out);
+            }
+
+            @Override
+            public Consumer<Encoder> prepare(Ticket ticket, Response response) {
+                byte[] line =
+                        Json.line(Json.object().put("index", ticket.tag()).setAll(Json.of(ticket.request(), response)));
+                return out -> out.raw(line);
+            }
+        };
     }
 
     @Override
     public void write(Ticket ticket, Response response) {
         format.write(ticket, response, chunk);
+        written();
+    }
+
+    @Override
+    public Runnable prepare(Ticket ticket, Response response) {
+        Consumer<Encoder> rest = format.prepare(ticket, response);
+        return () -> {
+            rest.accept(chunk);
+            written();
+        };
+    }
+
+    private void written() {
         if (--remaining == 0) {
             format.finish(chunk);
             writeChunk();

@@ -179,12 +179,16 @@ public final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
         begin(origin, new Responder() {
             @Override
             public void write(Ticket ticket, Response response) {
+                prepare(ticket, response).run();
+            }
+
+            @Override
+            public Runnable prepare(Ticket ticket, Response response) {
                 JsonNode body = Json.of(ticket.request(), response);
-                finish(
-                        channel,
-                        Json.problemIn(ticket.request(), response)
-                                .map(problem -> Http.problem(problem, body))
-                                .orElseGet(() -> Http.json(body)));
+                var whole = Json.problemIn(ticket.request(), response)
+                        .map(problem -> Http.problem(problem, body))
+                        .orElseGet(() -> Http.json(body));
+                return () -> finish(channel, whole);
             }
 
             @Override

@@ -135,8 +135,7 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
         if (step.state() == State.GOING_ON) {
             resting.set(engine);
         } else {
-            var handler = new SslHandler(engine);
-            handler.setHandshakeTimeoutMillis(0);
+            SslHandler handler = ApiTls.handlerOf(tls, engine);
             context.pipeline().addAfter(context.name(), null, handler);
             context.pipeline().context(handler).fireChannelRead(Unpooled.wrappedBuffer(firstRequest.toByteArray()));
             context.fireChannelRead(Unpooled.wrappedBuffer(received));

@@ -240,13 +240,26 @@ public final class Caller implements Asker {
 
     @Override
     public void answer(Ticket ticket, Response response) {
-        post(ticket, response);
+        post(new Mailbox.Letter(ticket, response, ticket.mayBeLong() ? prepared(ticket, response) : null));
+    }
+
+    /** On the thread that has read it, since the I/O thread serves everybody. */
+    private @Nullable Runnable prepared(Ticket ticket, Response response) {
+        try {
+            return conversation instanceof Conversation present
+                    ? present.responder().prepare(ticket, response)
+                    : null;
+        } catch (RuntimeException e) {
+            return () -> {
+                throw e;
+            };
+        }
     }
 
     @Override
     public void acknowledge(Ticket ticket) {
         if (conversation instanceof Conversation present && present.wantsAcknowledgements()) {
-            post(ticket, null);
+            post(new Mailbox.Letter(ticket, null, null));
         }
     }
 
@@ -255,9 +268,9 @@ public final class Caller implements Asker {
         mailbox.countReceipt(coop, earnsRank);
     }
 
-    private void post(Ticket ticket, @Nullable Response response) {
+    private void post(Mailbox.Letter letter) {
         if (!isClosed()) {
-            mailbox.add(ticket, response);
+            mailbox.add(letter);
             if (!(door.thread.isCurrent() && isWorking)) {
                 mailbox.wake(door.thread, this::wake);
             }
@@ -300,7 +313,8 @@ public final class Caller implements Asker {
             } else {
                 open.answered(ticket);
                 door.metrics().answered(ticket, next.response(), nowNanos);
-                door.host.release(next.response()).ifPresent(released -> to.write(ticket, released));
+                Mailbox.Letter letter = next;
+                door.host.release(next.response()).ifPresent(released -> letter.write(to, released));
             }
         }
         to.flush();

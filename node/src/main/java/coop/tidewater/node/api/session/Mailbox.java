@@ -1,6 +1,7 @@
 package coop.tidewater.node.api.session;
 
 import coop.tidewater.node.api.fair.IoThread;
+import coop.tidewater.node.api.request.Responder;
 import coop.tidewater.node.api.request.Ticket;
 import coop.tidewater.protocol.api.Response;
 import java.util.Queue;
@@ -11,8 +12,23 @@ import org.jspecify.annotations.Nullable;
 
 /** What other threads have to tell one client, until the I/O thread writes it. */
 final class Mailbox {
-    /** @param response null for an acknowledgement */
-    record Letter(Ticket ticket, @Nullable Response response) {}
+    /**
+     * @param response null for an acknowledgement
+     * @param prepared writes a long one
+     */
+    record Letter(
+            Ticket ticket,
+            @Nullable Response response,
+            @Nullable Runnable prepared) {
+        @SuppressWarnings("ReferenceEquality") // It may be of megabytes.
+        void write(Responder to, Response released) {
+            if (prepared != null && released == response) {
+                prepared.run();
+            } else {
+                to.write(ticket, released);
+            }
+        }
+    }
 
     /** @param earnings those of the receipts that count toward a rank */
     record Takings(int receipts, int earnings, int coop) {}
@@ -23,8 +39,8 @@ final class Mailbox {
     private final AtomicInteger earnings = new AtomicInteger();
     private volatile int lastCoop;
 
-    void add(Ticket ticket, @Nullable Response response) {
-        letters.add(new Letter(ticket, response));
+    void add(Letter letter) {
+        letters.add(letter);
     }
 
     /** Has the I/O thread run that, unless it is about to already. */
