@@ -15,11 +15,12 @@ The reasons below are arguments, and nothing was built.
 | Id | What stays | Why | Expected to fail |
 |---|---|---|---|
 | k-86 | Those co-ops delay others' pay runs | A batch for each co-op in each block is 600,000 rows a second, and nodes are sized for 250,000. Taking turns needs a queue in the state | `CrowdedBlocksTest` |
-| k-86 | A steward's accounts fill their co-op's line | Each sends what a member would | none |
+| k-86 | A steward's accounts fill their co-op's line | Each sends what a member would | `BacklogTest` |
 | k-83 | Actions that take no position cost no quota | One that was signed to expire looks like an honest one that a liar has held back. Charging it would let one liar drain any account. Only the entry node knows, and it does count them | `AbuseTest` |
 | k-92 | A card shows when its account changes | Its proof has the hash of the rest. Cards would need a tree of their own | `CardsTest` |
 | k-92 | A roll's maker learns accounts' kinds | The roll is published, and leaves those kinds out | none |
 | k-92 | Spaces' feeds carry other spaces' erasures | Without the post's record, a node would otherwise leave an erased text in a mirror | none |
 | k-92 | Rows of version 1 and a sealed payment's receipt confirm guesses | Those bytes are certified | none |
-| k-92 | Equal posts of the command show. A guess takes no constant time. Former members confirm a membership | Fixes seem possible, and were not tried | none |
+| k-92 | Equal posts of the command show | Their salt is how the outbox knows a repeat, and its files are named by it. A fix needs another index in the folder | none |
+| k-92 | A guess takes no constant time. Former members confirm a membership | The latter ends with the next change of members. Neither was tried | none |
 | k-95 | Another member's poll keeps a roll from being cleared | Its tally could not be checked without the roll. It costs the keeper 80 bytes for 512 accounts | `MembersVotesTest` |

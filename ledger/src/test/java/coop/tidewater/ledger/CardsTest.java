@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.Hash;
@@ -63,6 +64,19 @@ class CardsTest {
 
         assertThat(ledger.read(new Query.OfCard(2)).proof().leaves().getFirst().record())
                 .isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-93: version 1's state had no secret", withExceptions = AssertionError.class)
+    void aCopyOfVersion1sStateGivesNoSaltAway() {
+        Town old = Town.inVersion(Version.FIRST);
+        Ledger real = old.open();
+        Ledger copy = old.open();
+        old.perform(real, 3, new Operation.Transfer(4, 1));
+        old.order(copy);
+
+        assertThat(copy.account(1).orElseThrow().salt())
+                .isNotEqualTo(real.account(1).orElseThrow().salt());
     }
 
     private List<Salt> salts() {

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Liars aim at trees with all that their events hold. */
 class TouchRationTest {
@@ -163,6 +164,20 @@ class TouchRationTest {
                                 .toList())
                         .distinct())
                 .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-84: touches are counted before standings are (k-88)",
+            withExceptions = AssertionError.class)
+    void aReplayHasNoPageFetched() {
+        Action paid = town.action(1, new Operation.PayRequest(2, 1, "No. 1", 0));
+        town.order(ledger, paid);
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), Version.newest());
+
+        assertThat(RoundTouches.of(List.of(event(0, List.of(paid))), touches, 2, 0)
+                        .allowed())
+                .isEmpty();
     }
 
     private List<Action> requests(long payer, int count) {

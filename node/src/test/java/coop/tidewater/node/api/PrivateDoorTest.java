@@ -55,6 +55,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that shows each thing only to those whose it is. */
 @Timeout(120)
@@ -355,6 +356,33 @@ class PrivateDoorTest {
 
         assertThat(statusOf("accounts/0/statement", Optional.of(passOf(ANN, stolen))))
                 .isEqualTo(403);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-81: the record that an objection needs has the balance",
+            withExceptions = AssertionError.class)
+    void norItsBalance() {
+        SigningKey stolen = SigningKey.generate();
+        done(ANN, new Operation.AddKey(NewKey.forRotation(stolen, ANN)));
+        done(ANN, new Operation.Vote(ANN, new Motion.Revoke(stolen.publicKey())));
+
+        assertThat(statusOf("accounts/0", Optional.of(passOf(ANN, stolen)))).isEqualTo(403);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-71-thefts: without TLS a pass travels in the clear (k-82)",
+            withExceptions = AssertionError.class)
+    void aPassThatWasOverheardOpensNothingFromElsewhere() throws IOException {
+        Pass overheard = passOf(ANN, KEY);
+        statusOf("accounts/0", Optional.of(overheard));
+
+        try (RawClient eavesdropper = RawClient.from(9, 0, door.address())) {
+            eavesdropper.send("GET /v1/accounts/0 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + overheard.token()
+                    + "\r\n\r\n");
+            assertThat(eavesdropper.status()).isNotEqualTo(200);
+        }
     }
 
     @Test

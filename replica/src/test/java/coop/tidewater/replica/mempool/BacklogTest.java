@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BacklogTest {
     private static final int BUDGET_BYTES = 8 << 20;
@@ -43,6 +44,15 @@ class BacklogTest {
 
         assertThat(offer(action(1, 0, POST_BYTES, false))).isEqualTo(Submission.TAKEN);
         assertThat(accountsOfNext(6)).contains(1L).containsSubsequence(100L, 101L, 102L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-86: a recruit sends what a member would", withExceptions = AssertionError.class)
+    void andForItsOwnMembers() {
+        long account = 100;
+        while (offer(action(account++, 1, PAYMENT_BYTES, false)) == Submission.TAKEN) {}
+
+        assertThat(offer(action(1, 1, PAYMENT_BYTES, false))).isEqualTo(Submission.TAKEN);
     }
 
     @Test

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.node.WatchedVerifier;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SignedMessage;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PooledSignaturesTest {
     private static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
@@ -17,6 +21,36 @@ class PooledSignaturesTest {
     private static final Action GOOD = Action.sign(Hash.ZERO, 0, KEY, 1, PAYMENT);
     private static final Action FORGED =
             Action.create(Hash.ZERO, 0, KEY.publicKey(), 1, 0, PAYMENT, _ -> KEY.sign(new byte[0]));
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-84: a batch is shared before it is checked (k-90)",
+            withExceptions = AssertionError.class)
+    void aForgeryCostsNoOtherTurnItsTime() {
+        var tasks = new ArrayList<Runnable>();
+        var nanos = new AtomicLong();
+        var charged = new ArrayList<Long>();
+        var slowIfSpoilt = new Ed25519Verifier() {
+            @Override
+            public int goodBatchSize() {
+                return 2;
+            }
+
+            @Override
+            public boolean[] verify(List<SignedMessage> signed) {
+                nanos.addAndGet(signed.size() * (signed.stream().allMatch(SignedMessage::holds) ? 1L : 2L));
+                return Ed25519Verifier.ONE_BY_ONE.verify(signed);
+            }
+        };
+        var pool = new PooledSignatures(tasks::add, Hash.ZERO, slowIfSpoilt, nanos::get);
+        for (Action action : List.of(GOOD, FORGED)) {
+            pool.execute(() -> pool.check(List.of(action)).thenAccept(found -> charged.add(found.nanos())));
+        }
+
+        tasks.forEach(Runnable::run);
+
+        assertThat(charged.getFirst()).isOne();
+    }
 
     @Test
     void turnsThatComeTogetherShareBatchesAndEachGetsItsOwnVerdicts() {
