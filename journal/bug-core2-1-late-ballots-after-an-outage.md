@@ -14,9 +14,11 @@ Three were too few: a dead node's old clock counts for four rounds, and with the
 
 **Cost.** After a stall one to three of a node's events are empty, or six if it has restarted. Six after every start left a backlog that failed `ReturnIntoAnOverloadTest`.
 
-**A lying carrier.** [core4-1](bug-core4-1-late-ballots-in-slow-rounds.md) has since closed the gap for ballots whose carrier has a right clock. A Byzantine node could still date its event back. From version 3 a ballot therefore also waits if the poll was closed by the clock of the round's judge,
-which descends from every event of the block. `MembersVotesTest.norIfItsCarrierLiesAboutTheTime` was seen to fail without that. A judge with a fast clock can now put off its block's ballots, which are then carried again.
+**Left.** [core4-1](bug-core4-1-late-ballots-in-slow-rounds.md) has since closed the gap for ballots whose carrier has a right clock. A Byzantine node can still date its event back, and put a late action into the round that stalled.
 
-**Left.** The attack still works if the lottery makes a liar the judge of the round that stalled, as `norIfThatLiarIsTheRoundsJudge` shows, which is expected to fail.
-No rule that reads only a block's events can stop that. A network that had no outage can order the very same events before the close, and there the ballot must count.
-Later events would show the outage, but nodes agree on those only a round later, so every receipt would wait for that. It was not built.
+No rule of the ledger can stop that. Let an honest node make the same event before the close, and be cut off with it until the outage ends. The block then orders the very same events, and so does one of a network that had no outage at all, in which the ballot must count.
+Only events that descend from the carrier's show the outage. The judge is one, but may be a liar's too. To take a block's time from the next round's events would change the ordering rule, and make every receipt a round later. That was not built.
+`MembersVotesTest.norIfItsCarrierLiesAboutTheTime` is expected to fail.
+
+**A failed attempt.** 62e98824 also held a ballot back by the clock of the block's last event, which we took for the judge. A tester showed on real nodes that it changed little (attack7-1): a judge is ordered only by a later round, and our test had put one into the block by hand. It is undone.
+That run also shows that a carrier whose clock stood still during the outage is enough. A fix is left to try: carry the judge's time in `OrderedRound`, to every caller of the ledger and into the key by which a prepared block is taken up. A liar would then have to be the judge too.

@@ -40,15 +40,12 @@ record RoundActions(List<Action> all, BitSet deferred) {
         return new RoundActions(actions, deferred);
     }
 
-    /** It reads only the polls of ballots that the ration allows. The last event is the judge, which was made after all the others. */
+    /** It reads only the polls of ballots that the ration allows. */
     private static void deferLateBallots(List<CheckedEvent> events, LateBallots late, BitSet deferred) {
         int place = 0;
         for (CheckedEvent event : events) {
             for (Action action : event.actions()) {
-                if (!deferred.get(place)
-                        && late.mustWait(
-                                action,
-                                Math.max(event.timeMillis(), events.getLast().timeMillis()))) {
+                if (!deferred.get(place) && late.mustWait(action, event.timeMillis())) {
                     deferred.set(place);
                 }
                 place++;

@@ -88,30 +88,10 @@ class MembersVotesTest {
     }
 
     @Test
-    void norIfItsCarrierLiesAboutTheTime() {
-        Action ballot = ballotInANewPoll();
-        long round = ledger.applied().nextRound();
-        town.pass(HOUR_MILLIS);
-        Event judge = town.event(ledger.committee(), 1, round);
-        town.pass(-5_000);
-        Event backdated = town.event(ledger.committee(), 0, round, ballot.toItem());
-        ledger.certify(Town.certified(town.apply(
-                ledger,
-                Stream.of(backdated, judge)
-                        .map(event -> CheckedEvent.of(event, ledger.committee()))
-                        .toList())));
-        town.pass(5_000);
-        town.order(ledger, ballot);
-
-        assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
-                .isEqualTo(Verdict.POLL_CLOSED);
-    }
-
-    @Test
     @ExpectedToFail(
-            value = "bug-core2-1: no honest event of its block shows that it is late",
+            value = "bug-core2-1: only its carrier's clock shows that it is late",
             withExceptions = AssertionError.class)
-    void norIfThatLiarIsTheRoundsJudge() {
+    void norIfItsCarrierLiesAboutTheTime() {
         assertThat(verdictOnABallotAfterTheClose(5_000)).isEqualTo(Verdict.POLL_CLOSED);
     }
 

@@ -6,7 +6,7 @@ import coop.tidewater.protocol.tree.Sorts;
 
 /**
  * A block's time lags by as long as its round has taken. So a ballot waits for a later block if its poll is open at that time, but was
- * closed by the clock of the node that carried it, or of the round's judge. A wrong clock can thus delay a ballot, but not void it.
+ * closed by the clock of the node that carried it. A wrong clock can thus delay only the copy that its own node carries.
  */
 public final class LateBallots {
     private final Records records;
