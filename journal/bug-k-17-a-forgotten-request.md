@@ -20,6 +20,8 @@
 
 Now nothing lapses, and rows' marks have a filter of their own. Only requests ask that one, so no payroll can stop itself. No state of a fixed size can tell every paid request from every new one, so the payer has the last word: a run whose name ends in `(checked)` pays what is in doubt, and so does a treasury's payment whose reference does. A member pays by a transfer. The word is in the name because officers approve that, and every client can already send it. A flag would have changed a run's encoding.
 
+A tester then showed that a treasury's "No. 8 (checked)" passed the kept mark of "No. 8", and left none for it (attack6-3). It now asks and marks both names. `thatWordIsNoPartOfWhatItsMarkStandsFor` was seen to fail.
+
 The model has lost both excuses. `theDoubtNeverEndsAndStopsNoOtherRow` replaces a test that asserted the second payment. It, the two tests after it, and the two of a row's mark were seen to fail.
 
 **Cost.** Such an account holds up to 8 KiB that no quota counts. By calculation a filter refuses one unpaid request in 200,000 after 1,000 dropped marks, one in 200 after 3,000, and half after 10,000, for good. With room, an account keeps at least 87,000 marks before it drops one.

@@ -8,3 +8,5 @@
 | If it was killed after paying all that was left, its repeat gave no position and no receipt | The repeat worked the amount out anew, and found no claim | It takes the amount of the pending action |
 
 **Tests.** `ClaimCommandsTest.payingWhatIsOwedNoticesARentThatWasPaidByHand` and `aRepeatFinishesAPaymentOfAllThatWasLeft`, both seen to fail.
+
+A tester then found two faults of that search. It stopped a bookkeeper, who may pay but not read (attack6-2), so a refused read of a treasury now skips it. And it took a rent that was paid ahead under its own name for counted (attack6-4), since it treated every rent as ended. `aBookkeeperWhoMayNotReadPaysAnInvoice` and `keepsTheMonthsApart` have those cases.

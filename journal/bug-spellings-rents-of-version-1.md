@@ -15,7 +15,7 @@ Version 1 took "Rent" and "rent" for two names. Both fixes are rules of version 
 | Rename a mandate | Its owner's `cancel rent` would then end the other one |
 | Add both up in one claim | Neither mandate could collect that, and a rent that is held twice would be added twice |
 
-**Limit.** While both mandates owe a month, the lists show one of the two, and the other once that is paid.
+**The lists.** I had left them alone, thinking that they showed one twin and then the other. A tester showed that the command never collected the larger (attack6-6), and that held twins left the arrears (attack6-5). Both libraries now list each twin with its own mandate and note. The cases in `DuesTest` and `dues.test.ts` were seen to fail.
 
 ## A collected month was paid again under another spelling
 

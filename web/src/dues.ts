@@ -161,7 +161,12 @@ export class Dues {
     const dues = new Map<string, Due>();
     const add = (party: bigint | undefined, slot: bigint, claim: Claim) => {
       const [name, isRent] = [foldName(claim.name), slot > REFUND];
-      dues.set(`${party} ${slot} ${name}`, {
+      const named = (isRent ? (rents.get(party) ?? []) : [])
+        .filter(({ terms, hasEnded }) => !hasEnded && (terms.name === claim.name || foldName(terms.name) === name))
+        .map(({ terms }) => terms);
+      // Version 1 allowed two rents that differ only in spelling and amount.
+      const hasTwins = named.some(({ amount }) => amount !== named[0]?.amount);
+      dues.set(`${party} ${slot} ${hasTwins ? claim.amount : 0} ${name}`, {
         ...claim,
         kind: isRent ? "rent" : slot === INVOICE ? "invoice" : "refund",
         creditor: isCreditor ? this.account : (party as bigint),
@@ -169,13 +174,7 @@ export class Dues {
         slot,
         left: claim.amount - claim.paid - claim.forgiven,
         month: isRent ? slot - slotOf(0n) : undefined,
-        mandate: isRent
-          ? rents
-              .get(party)
-              ?.findLast(
-                ({ terms, hasEnded }) => !hasEnded && (terms.name === claim.name || foldName(terms.name) === name),
-              )?.terms
-          : undefined,
+        mandate: named.find((terms) => terms.name === claim.name) ?? named.at(-1),
       });
     };
     const most = this.#isBeforeVersion3() ? MAX_UNTOUCHED_MONTHS_IN_VERSION_2 : MAX_UNTOUCHED_MONTHS;
@@ -242,10 +241,13 @@ export class Dues {
     const hasStopped = ({ terms, hasEnded }: Rent) => hasEnded || terms.held;
     if (this.#isBeforeVersion3() || ![...rents.values()].flat().some(hasStopped)) return rents;
     const entries = await this.#byClaimKey(sort);
-    const notes = new Map(entries.map(({ key, value }) => [`${key.party} ${toHex(key.mark)}`, value]));
+    const notes = new Map(entries.map(({ key, value }) => [`${key.party} ${toHex(key.mark)} ${key.slot}`, value]));
     const noted = (party: bigint | undefined, rent: Rent): Rent => {
-      const owedThrough = hasStopped(rent) ? notes.get(`${party} ${toHex(markOf(rent.terms.name))}`) : undefined;
-      return owedThrough !== undefined && owedThrough > (rent.owedThrough ?? -1n) ? { ...rent, owedThrough } : rent;
+      const [shared = -1n, own = -1n] = [0n, rent.terms.amount].map((slot) =>
+        hasStopped(rent) ? notes.get(`${party} ${toHex(markOf(rent.terms.name))} ${slot}`) : undefined,
+      );
+      const owedThrough = shared > own ? shared : own;
+      return owedThrough > (rent.owedThrough ?? -1n) ? { ...rent, owedThrough } : rent;
     };
     return new Map([...rents].map(([party, own]) => [party, own.map((rent) => noted(party, rent))]));
   }

@@ -43,6 +43,18 @@ test("both sides list the arrears of a rent that was held without room", async (
   assert.deepEqual(await owedMonths(LANDLORD, undefined, ofLandlord), [0n, 1n]);
 });
 
+test("two spellings of version 1 each have their months", async () => {
+  const mandates = [
+    { ...rent, held: true },
+    { ...rent, name: "rent", amount: 10n, held: true },
+  ];
+  const notes = [50n, 10n].map((slot, at) => ({
+    key: { party: LANDLORD, mark: markOf("Rent"), slot },
+    value: BigInt(at),
+  }));
+  assert.deepEqual(await owedMonths(TENANT, { ...plain, mandates }, new Map([[OWED_THROUGH, notes]])), [0n, 0n, 1n]);
+});
+
 test("a tenant lists her arrears though the motion that stopped the rent is not written down", async () => {
   const trustees = [5, 6].map((each) => ({ account: BigInt(each), key: new Uint8Array(32).fill(each) }));
   const motions: Motion[] = [

@@ -9,6 +9,7 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
+import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.RentByHand;
 import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.Unit;
@@ -37,8 +38,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -210,7 +213,14 @@ final class ClaimCommands {
             // All that is left cannot have been paid, though last month's rent was as much.
             session.outbox().heedOtherDevices(amount != null);
             if (!party.acting.isBesideRent()) {
-                requireNotPaidByHand(name, party.dues(session, creditor), session);
+                try {
+                    requireNotPaidByHand(name, party.dues(session, creditor), session);
+                } catch (CompletionException failure) {
+                    // A bookkeeper may pay, but not read.
+                    if (party.treasury == null || !LedgerException.isDenial(failure)) {
+                        throw failure;
+                    }
+                }
             }
             Operation.PayRequest payment = paying.apply(sum);
             long before = left == null ? 0 : session.unit().parse(left);
@@ -249,8 +259,10 @@ final class ClaimCommands {
         }
         Due oldest = months.getFirst();
         var rents = new ArrayList<>(dues.landlords().getOrDefault(oldest.creditor(), List.of()));
-        rents.add(new Tenancy(
-                oldest.claim().name(), oldest.claim().amount(), oldest.key().month(), false, true));
+        if (oldest.mandate().isEmpty()) {
+            rents.add(new Tenancy(
+                    oldest.claim().name(), oldest.claim().amount(), oldest.key().month(), false, true));
+        }
         List<Operation.Collect> all = months.stream()
                 .map(due -> new Operation.Collect(
                         due.debtor(),
@@ -280,8 +292,14 @@ final class ClaimCommands {
                     "say how much you pay, since you have not accepted it: " + ClaimWords.of(offer, session.unit()));
         }
         boolean isRent = owed.stream().anyMatch(due -> due.key().isOfRent());
+        // Of two rents that differ only in spelling, a payment goes to one.
+        Predicate<Due> isExact =
+                due -> due.mandate().filter(rent -> rent.name().equals(name)).isPresent();
         return owed.stream()
-                .filter(due -> due.key().isOfRent() == isRent)
+                .filter(
+                        owed.stream().anyMatch(isExact)
+                                ? isExact
+                                : due -> due.key().isOfRent() == isRent)
                 .mapToLong(due -> due.claim().left())
                 .reduce(0, Math::addExact);
     }

@@ -3,6 +3,7 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.protocol.action.Action;
@@ -54,6 +55,7 @@ class ClaimCommandsTest {
             for (int repeat = 0; repeat < 2; repeat++) {
                 assertThat(network.fails("mandate collect carol --as bob")).contains("would take it a second time");
             }
+            assertThat(network.fails("claim pay bob Rent --as carol")).contains("would take it a second time");
             assertThat(network.succeeds("balance carol")).contains("has 900 credits");
             assertThat(network.fails("claim pay alice Shop 10 --for steward --as bob"))
                     .contains("--left");
@@ -103,6 +105,29 @@ class ClaimCommandsTest {
 
             assertThat(network.fails("claim pay bob Rent --as alice")).contains("a second time");
             network.succeeds("claim pay bob Rent --beside-rent --as alice");
+        }
+    }
+
+    @Test
+    void aBookkeeperWhoMayNotReadPaysAnInvoice(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("access officers bob carol --as steward");
+            for (String officer : List.of("bob", "carol")) {
+                network.succeeds("mandate allowance Petty alice 100 --for steward --as " + officer);
+            }
+            network.succeeds("claim invoice steward No.7 40 --as bob");
+            Files.createDirectories(folder.resolve("desk/keys"));
+            for (String file : List.of("client.conf", "keys/alice.key")) {
+                Files.copy(
+                        network.wallet().path().resolve(file),
+                        folder.resolve("desk").resolve(file));
+            }
+
+            new Terminal(folder)
+                    .succeeds(
+                            "desk",
+                            "claim pay 1-95 No.7 25 --as alice --for "
+                                    + AccountName.of(network.wallet().account("steward")));
         }
     }
 

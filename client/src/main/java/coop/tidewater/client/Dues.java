@@ -14,6 +14,7 @@ import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +23,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -54,6 +54,11 @@ public final class Dues {
         boolean hasStopped() {
             return hasEnded || terms.held();
         }
+    }
+
+    /** @param twinsAmount 0, unless version 1 left two rents that differ only in spelling and amount, and so share their keys */
+    private record Place(ClaimKey key, long twinsAmount) {
+        static final Comparator<Place> ORDER = Comparator.comparing(Place::key).thenComparingLong(Place::twinsAmount);
     }
 
     private final Reader reader;
@@ -223,7 +228,9 @@ public final class Dues {
                 && rents.values().stream().flatMap(List::stream).anyMatch(Rent::hasStopped)) {
             Map<ClaimKey, Long> notes = byClaimKey(sort);
             rents.forEach((other, between) -> between.replaceAll(rent -> {
-                long noted = notes.getOrDefault(ClaimKey.of(other, rent.terms.name(), 0), -1L);
+                ClaimKey named = ClaimKey.of(other, rent.terms.name(), 0);
+                long noted = Math.max(
+                        notes.getOrDefault(named, -1L), notes.getOrDefault(named.withSlot(rent.terms.amount()), -1L));
                 return new Rent(rent.terms, rent.hasEnded, Math.max(rent.owedThrough, noted));
             }));
         }
@@ -233,18 +240,18 @@ public final class Dues {
     /** The rents and the claims are read at different blocks. They fit together for each party whose rents are the same before and after. */
     private List<Due> steadily(Sort<ClaimKey, Claim> sort, Supplier<Map<Long, List<Rent>>> readRents) {
         long month = Months.at(reader.read(new Query.OfAccount(account)).block().timeMillis(), ZoneId.systemDefault());
-        var all = new TreeMap<ClaimKey, Due>();
+        var all = new TreeMap<Place, Due>(Place.ORDER);
         Map<Long, List<Rent>> rents = readRents.get();
         Predicate<Long> isWanted = _ -> true;
         for (int reading = 1; ; reading++) {
             Map<Long, List<Rent>> before = rents;
-            SortedMap<ClaimKey, Due> dues = read(sort, before, month);
+            Map<Place, Due> dues = read(sort, before, month);
             Map<Long, List<Rent>> after = reading == MAX_READINGS ? before : readRents.get();
             Set<Long> unsteady = Stream.concat(before.keySet().stream(), after.keySet().stream())
                     .filter(isWanted.and(other -> !Objects.equals(before.get(other), after.get(other))))
                     .collect(Collectors.toSet());
             Predicate<Long> isKept = isWanted.and(other -> !unsteady.contains(other));
-            dues.keySet().removeIf(key -> !isKept.test(key.party()));
+            dues.keySet().removeIf(place -> !isKept.test(place.key.party()));
             all.putAll(dues);
             if (unsteady.isEmpty()) {
                 return List.copyOf(all.values());
@@ -254,38 +261,45 @@ public final class Dues {
         }
     }
 
-    private SortedMap<ClaimKey, Due> read(Sort<ClaimKey, Claim> sort, Map<Long, List<Rent>> rents, long month) {
-        var claims = new HashMap<ClaimKey, Claim>();
-        var mandates = new HashMap<ClaimKey, Tenancy>();
+    private Map<Place, Due> read(Sort<ClaimKey, Claim> sort, Map<Long, List<Rent>> rents, long month) {
+        var claims = new ArrayList<Map.Entry<ClaimKey, Claim>>();
+        var mandates = new HashMap<ClaimKey, List<Tenancy>>();
         rents.forEach((other, own) -> own.forEach(rent -> {
             Tenancy terms = rent.terms;
             ClaimKey named = ClaimKey.of(other, terms.name(), 0);
             if (!rent.hasEnded) {
-                mandates.put(named, terms);
+                mandates.computeIfAbsent(named, _ -> new ArrayList<>()).add(terms);
             }
             // One that is held may be a thief's. Its payer has yet to agree to its later months.
             Months.owed(terms.nextMonth(), rent.hasEnded ? rent.owedThrough : month, version())
-                    .forEach(owed -> claims.put(
+                    .forEach(owed -> claims.add(Map.entry(
                             named.withSlot(ClaimKey.slotOf(owed)),
                             Claim.ofRent(terms.name(), terms.amount(), owed)
                                     .withConsent(
                                             terms.held() && owed > rent.owedThrough
                                                     ? Claim.Consent.OFFERED
-                                                    : Claim.Consent.ACCEPTED)));
+                                                    : Claim.Consent.ACCEPTED))));
         }));
         if (!isInVersion1()) {
-            claims.putAll(byClaimKey(sort));
+            claims.addAll(byClaimKey(sort).entrySet());
         }
         boolean isCreditor = sort.equals(Sorts.CLAIMS) || sort.equals(Sorts.SETTLED);
-        var dues = new TreeMap<ClaimKey, Due>();
-        claims.forEach((key, claim) -> dues.put(
-                key,
-                new Due(
-                        isCreditor ? account : key.party(),
-                        isCreditor ? key.party() : account,
-                        key,
-                        claim,
-                        Optional.ofNullable(mandates.get(key.withSlot(0))).filter(_ -> key.isOfRent()))));
+        var dues = new HashMap<Place, Due>();
+        for (Map.Entry<ClaimKey, Claim> each : claims) {
+            ClaimKey key = each.getKey();
+            Claim claim = each.getValue();
+            List<Tenancy> named = key.isOfRent() ? mandates.getOrDefault(key.withSlot(0), List.of()) : List.of();
+            boolean hasTwins = named.stream()
+                    .anyMatch(rent -> rent.amount() != named.getFirst().amount());
+            dues.put(
+                    new Place(key, hasTwins ? claim.amount() : 0),
+                    new Due(
+                            isCreditor ? account : key.party(),
+                            isCreditor ? key.party() : account,
+                            key,
+                            claim,
+                            named.stream().reduce((first, next) -> first.name().equals(claim.name()) ? first : next)));
+        }
         return dues;
     }
 

@@ -76,6 +76,23 @@ class DuesTest {
         }
     }
 
+    @Test
+    void twoSpellingsOfVersion1EachHaveTheirMonthsAndTheirMandate() {
+        List<Mandate> twins = List.of(rent.onHold(), new Mandate.Monthly(key, "rent", LANDLORD, 10, 0).onHold());
+        var access = new Access(List.of(key), Board.NONE, List.of(), Optional.empty(), Optional.empty(), twins);
+        List<Due> all = dues(
+                        TENANT,
+                        accountWith(access),
+                        Map.of(Sorts.OWED_THROUGH, Map.entry(ClaimKey.of(LANDLORD, "Rent", 50), 1L)))
+                .owedBy();
+
+        assertThat(all)
+                .hasSize(10)
+                .allMatch(due ->
+                        due.mandate().orElseThrow().amount() == due.claim().amount());
+        assertThat(owedMonths(all)).containsExactly(0L, 1L);
+    }
+
     private static List<Long> owedMonths(List<Due> dues) {
         return dues.stream()
                 .filter(due -> due.claim().consent() == Claim.Consent.ACCEPTED)

@@ -483,6 +483,17 @@ class OwedOrPaidTest {
                 .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
     }
 
+    @Test
+    void thatWordIsNoPartOfWhatItsMarkStandsFor() {
+        byRow("Bills", 1, "No. 8");
+        becomeTreasury();
+
+        assertThat(Stream.of("No. 8 (checked)", "No. 9 (checked)", "No. 9")
+                        .map(name ->
+                                byOfficers(new Operation.PayRequest(LANDLORD, 1, name, town.nowMillis() / 1000), 0)))
+                .containsExactly(ALREADY_PAID, DONE, ALREADY_PAID);
+    }
+
     private Verdict byNewRequest(String reference) {
         return perform(TENANT, new Operation.PayRequest(LANDLORD, 1, reference, town.nowMillis() / 1000));
     }

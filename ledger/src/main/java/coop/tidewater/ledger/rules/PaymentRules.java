@@ -148,6 +148,16 @@ final class PaymentRules {
         return !PaymentName.fold(request.reference()).isEmpty();
     }
 
+    /** "No. 7 (checked)" is a payment of "No. 7". */
+    private Verdict onceUnderEitherName(long payer, Operation.PayRequest request, Supplier<Verdict> pay) {
+        if (isVersion2 || !PaymentName.isChecked(request.reference())) {
+            return once(payer, request, pay);
+        }
+        String name = PaymentName.withoutChecked(request.reference());
+        var plain = new Operation.PayRequest(request.recipient(), request.amount(), name, request.madeSecond());
+        return once(payer, plain, () -> once(payer, request, pay));
+    }
+
     private Verdict once(long payer, Operation.PayRequest request, Supplier<Verdict> pay) {
         Optional<PaidRequests.Entry> mark = requests.find(payer, request);
         if (mark.isPresent()) {
@@ -193,7 +203,7 @@ final class PaymentRules {
         Operation.PayRequest dated =
                 code.isPresent() ? asRequest(asked.invoice().transfer()) : asked.invoice();
         if (asked.left() == 0) {
-            return once(
+            return onceUnderEitherName(
                     asked.treasury(),
                     dated,
                     () -> isInDoubt(asked)

@@ -39,6 +39,16 @@ public final class PaymentName {
         return fold(name).endsWith(CHECKED);
     }
 
+    /** Of one that {@link #isChecked}: its longest start that lacks the word. It is not folded, which could make it too long for a reference. */
+    public static String withoutChecked(String name) {
+        int kept = fold(name).length() - CHECKED.length();
+        int end = name.length();
+        while (fold(name.substring(0, end)).length() > kept) {
+            end = name.offsetByCodePoints(end, -1);
+        }
+        return name.substring(0, end);
+    }
+
     /** The name without its capitals and its spaces, but for one between two digits: "Flat 1 12" is not "Flat 11 2". */
     public static String fold(String name) {
         var folded = new StringBuilder(name.length());
