@@ -10,6 +10,8 @@
 **A bill that was paid by hand, and then by its link,** or the reverse. A transfer neither leaves a mark nor is stopped by one. Only a pair of requests is now left to the ledger.
 A run's row and a collected rent are still not searched for.
 
+**attack6-1.** A new tester found that fix's gap. `link pay --again` goes as a transfer, but we searched as for the request, so a second folder paid a third time. The search now goes by what is signed.
+
 **Cost.** For 35 days after a recovery, the same amount to the same payee needs `--again`, whatever its reference.
 
-**Test.** `SlipsTest.aSecondFolderDoesNotPayTheSameReferenceAgain`. A check of each of the three was seen to fail.
+**Test.** `SlipsTest.aSecondFolderDoesNotPayTheSameReferenceAgain`. A check of each of the four was seen to fail.

@@ -150,7 +150,12 @@ class SlipsTest {
                         pay.replace("25 --reference No.7", "5 --reference " + name),
                         pay.replace("pay 1-95 25 --reference No.7", "link pay " + link + " 5")));
                 network.succeeds(name.equals("Jam") ? ways.removeFirst() : ways.removeLast());
-                assertThat(other.fails("laptop", ways.getFirst())).contains("nothing was signed", "--again");
+                String refusal = other.fails("laptop", ways.getFirst());
+                assertThat(refusal).contains("nothing was signed", "--again");
+
+                String onceMore = ways.getFirst() + refusal.replaceAll("(?s).*( --again \\d+).*", "$1");
+                network.succeeds(onceMore);
+                other.fails("laptop", onceMore);
             }
         }
     }

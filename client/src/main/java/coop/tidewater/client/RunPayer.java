@@ -300,9 +300,4 @@ public final class RunPayer {
                 .filter(form -> form.id().equals(begun))
                 .findFirst();
     }
-
-    /** An old answer is safe, since the ledger has the last word on every batch. */
-    private <T> Optional<T> read(Query<T> query) {
-        return client.readNewest(query).join().value();
-    }
 }

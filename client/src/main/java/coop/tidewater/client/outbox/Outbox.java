@@ -377,7 +377,7 @@ public final class Outbox {
                 && heedsOtherDevices
                 && EqualPayments.termsOf(operation).isPresent()) {
             paid = transferredElsewhere(
-                    last.map(own -> own.receipt().position()).orElse(0L), intent);
+                    last.map(own -> own.receipt().position()).orElse(0L), operation, intent);
         }
         if (paid.isPresent()) {
             if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
@@ -418,13 +418,12 @@ public final class Outbox {
                 .filter(line -> line.position() > own.position());
     }
 
-    private Optional<StatementLine> transferredElsewhere(long after, Intention intent) {
+    private Optional<StatementLine> transferredElsewhere(long after, Operation toSign, Intention intent) {
         client.member(intent.account(), intent.key()).join(); // It explains a key that is not the account's.
         Reading<Account> own =
                 client.readNewest(new Query.OfAccount(intent.account())).join();
         try {
-            return new EqualPayments(client, intent.account(), own)
-                    .recentTwinOf(intent.operation(), after, folder::openingOf);
+            return new EqualPayments(client, intent.account(), own).recentTwinOf(toSign, after, folder::openingOf);
         } catch (CompletionException noStatement) {
             return Optional.empty(); // Payments must go on while history is being mended.
         }
