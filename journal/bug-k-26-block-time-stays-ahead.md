@@ -9,8 +9,12 @@ A machine that wakes sees the same leap. To go on by the old time would then let
 
 **Cost.** A network whose machines have all slept for eight hours goes on 29 s later. One node whose clock alone has leapt is out for that time, and says so.
 
-**A bug of that fix,** which a tester found by reading: with one of four nodes down, one clock that leapt by 42 days stopped the network for an hour. After 5 s without a round the node now signs all the same, while its unhindered peers make a supermajority with it, and no more nodes are hindered than may be faulty. It is then one wrong clock, which block time outlasts.
-It still tells its peers that it is hindered, or clocks that leap in turn would each take the others for sound. `oneLeapDoesNotStop…` failed without this, and `butTheNextLeapDoes…` has the second clock. Neither ran on real nodes.
+**A bug of that fix,** which a tester found by reading: with one of four nodes down, one clock that leapt by 42 days stopped the network for an hour. After 5 s without a round the node now signs all the same, if its unhindered peers make a supermajority with it, and no more nodes are hindered than may be faulty. It is then one wrong clock, which block time outlasts.
+It still tells its peers that it is hindered, or clocks that leap in turn would each take the others for sound. `oneLeapDoesNotStop…` failed without this, and `butTheNextLeapDoes…` has the second clock.
+
+At first it stopped again as soon as a second node was hindered. A tester of that, on real nodes, restarted a peer, which stopped the network (attack8-1): a ledger that is behind its log is reported by the same word. The node now goes on once it has begun. The others still count it, so no more begin than may be faulty. `norDoesAPeerThatThenRestarts` failed without that.
+
+**Open:** if that peer restarts into the stall before the node has begun, the wait stays, and one case is expected to fail. A mend needs a new word in the status, which nodes of version 2 cannot read. Setting the clock right ends it.
 
 **No fix is possible** for clocks that are wrong at a start, or for longer than any wait.
 

@@ -2,9 +2,12 @@ package coop.tidewater.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.replica.wire.Message;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeapingClocksTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3);
@@ -31,6 +34,40 @@ class LeapingClocksTest {
     @Test
     void oneLeapDoesNotStopANetworkThatNeedsItsNode() {
         assertThat(blockSecondsAfter(withOneDownAndOneAhead())).isBetween(SECONDS - 3L, SECONDS + 3L);
+    }
+
+    @Test
+    void norDoesAPeerThatThenRestarts() {
+        assertThat(blockSecondsAfter(withAPeerBehindItsLogFrom(12))).isBetween(SECONDS - 3L, SECONDS + 3L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-26: such a peer says what one with a leapt clock says",
+            withExceptions = AssertionError.class)
+    void norOneThatHadRestartedIntoTheStall() {
+        assertThat(blockSecondsAfter(withAPeerBehindItsLogFrom(4))).isBetween(SECONDS - 3L, SECONDS + 3L);
+    }
+
+    private static Script withAPeerBehindItsLogFrom(int seconds) {
+        return withOneDownAndOneAhead().during(seconds, SECONDS, new Wiretap(1, _ -> new Middleman() {
+            @Override
+            public void outgoing(int peer, Message message, Channel links) {
+                links.pass(
+                        peer,
+                        message instanceof Message.Status status
+                                ? new Message.Status(
+                                        status.epoch(),
+                                        status.certifiedHeight(),
+                                        status.round(),
+                                        status.tips(),
+                                        status.yourNewest(),
+                                        status.listening(),
+                                        Message.Witness.BEHIND_ITS_LOG,
+                                        status.token())
+                                : message);
+            }
+        }));
     }
 
     @Test

@@ -10,7 +10,7 @@ import java.util.Optional;
  * the node cannot go on by its old time either. It makes no events, which is as safe as a pause, until the leap is undone, the blocks
  * bear it out, or it has lasted for a thousandth of its length.
  *
- * <p>A network that stands still without it gets its events anyway, for as long as too few nodes are in doubt to move block time. The node
+ * <p>A network that stands still without it gets its events anyway, once too few nodes are in doubt to move block time. The node
  * goes on telling its peers that it is one of those, so clocks that leap in turn cannot assure each other.
  */
 public final class ClockDoubt {
@@ -63,8 +63,7 @@ public final class ClockDoubt {
 
     /** To be called before each event while it is raised. The pause lets peers whose clocks have leapt too say so first. */
     public boolean allowsAnEvent(boolean areFewInDoubt, long roundAgeMillis) {
-        isNeeded = areFewInDoubt
-                && (isNeeded || Math.min(roundAgeMillis, clock.nowMillis() - raisedMillis) > STALL_MILLIS);
+        isNeeded |= areFewInDoubt && Math.min(roundAgeMillis, clock.nowMillis() - raisedMillis) > STALL_MILLIS;
         return isNeeded;
     }
 
