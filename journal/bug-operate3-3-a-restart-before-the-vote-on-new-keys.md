@@ -14,3 +14,5 @@ Once its roster seats the new keys, the node starts again with them by itself. W
 **Tests.** `KeysBeforeTheVoteTest.nodesThatRestartBeforeTheVote…`, seen to fail without the fix, and `KeyChoiceTest`. The tester's script passes with and without its trigger. A copy of it that also held both votes ended with four nodes ready and both old keys destroyed.
 
 **Cost.** Such a restart takes 10 s longer. A rescue in that time needs the old file named in `node.conf`, and says so.
+
+**`doctor` still advised to put the seated key back,** as a tester found by reading. That would have overwritten the only copy of the new one. It now says that the keys await the vote (`FoundingTest.andTheDoctorDoesNot…`, seen to fail).

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.demo.Ports;
+import coop.tidewater.cli.doctor.MachineChecks;
 import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.lab.disk.Folders;
@@ -175,6 +176,18 @@ class FoundingTest {
         Seat after = SharedFolder.readDescriptor(descriptor).seat();
         assertThat(after.nodeKey()).isNotEqualTo(before.nodeKey());
         assertThat(after.blockKey()).isNotEqualTo(before.blockKey());
+    }
+
+    @Test
+    void andTheDoctorDoesNotAdviseToOverwriteIt() throws IOException {
+        terminal.succeeds("coop1", found(1));
+        terminal.succeeds("coop1", "coop init --id 1 --address none --new-node-key");
+        NodeConfig config = NodeConfig.read(node(1).configFile());
+
+        assertThat(new MachineChecks(config)
+                        .keys(config.readGenesis().roster(), true)
+                        .toString())
+                .contains("await the vote", ".retired", "Keep both files");
     }
 
     @Test

@@ -5,6 +5,7 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.Hash;
@@ -61,6 +62,11 @@ public record MachineChecks(NodeConfig config) {
         }
         if (keys.holds(roster.seat(creator))) {
             return Finding.ok("they hold " + seat);
+        }
+        Optional<Path> former = new RetiredKeys(config.keyFile()).seatedIn(roster);
+        if (former.isPresent()) {
+            return Finding.warn("they await the vote on 'commons roster replace', and "
+                    + former.get().getFileName() + " holds " + seat + " until then. Keep both files");
         }
         String text = "they are not those of " + seat + ", so no peer will answer. Put the seated "
                 + config.keyFile().getFileName() + " back, or have 'commons roster replace' approved";

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -73,6 +74,12 @@ public record RetiredKeys(Path keyFile) {
             }
         }
         return List.of(keyFile);
+    }
+
+    public Optional<Path> seatedIn(Roster roster) throws IOException {
+        return waiting().stream()
+                .filter(file -> NodeKeys.read(file).haveASeatIn(roster))
+                .findFirst();
     }
 
     private List<Path> all() throws IOException {
