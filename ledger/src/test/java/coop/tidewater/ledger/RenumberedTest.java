@@ -12,6 +12,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Restart;
 import java.util.List;
 import java.util.Optional;
@@ -66,6 +67,25 @@ class RenumberedTest {
 
         assertOnlyNewActionsCanDo(between, ledger);
         assertOnlyNewActionsCanDo(after, ledger);
+    }
+
+    @Test
+    void norWithdrawsAnApprovalOfANewProposal() {
+        Ledger ledger = rescued();
+        town.pass(MINUTE_MILLIS);
+        long operator = Town.operator(0);
+        long proposal = town.perform(ledger, operator, new Operation.Propose(new Change.Issue(1, 20)))
+                .created()
+                .orElseThrow();
+        Action lost = Action.sign(
+                ledger.lineage().genesis().hash(),
+                operator,
+                Town.keyOf(operator),
+                town.nextNumber(operator),
+                oldExpiryMillis,
+                new Operation.WithdrawApproval(proposal));
+
+        assertThat(town.order(ledger, lost).outcome(0).verdict()).isEqualTo(Verdict.NO_SUCH_PROPOSAL);
     }
 
     @Test

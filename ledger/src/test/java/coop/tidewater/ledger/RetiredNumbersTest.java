@@ -2,16 +2,20 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Change;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +50,21 @@ class RetiredNumbersTest {
     @Test
     void noCreditsAreIssuedToIt() {
         assertThat(town.vote(rescued, new Change.Issue(lost, 20))).isEqualTo(Verdict.ACCOUNT_CLOSED);
+    }
+
+    @Test
+    void itBecomesNobodysOfficer() {
+        var two = new Board.Trustee(2, Town.keyOf(2).publicKey());
+        Function<Board.Trustee, Boolean> isAppointed = other -> town.perform(
+                        rescued,
+                        1,
+                        new Operation.Vote(1, new Motion.Appoint(new Board(true, List.of(two, other), 2, 0))))
+                .succeeded();
+
+        assertThat(isAppointed.apply(new Board.Trustee(lost, PublicKey.nobodys())))
+                .isFalse();
+        assertThat(isAppointed.apply(new Board.Trustee(3, Town.keyOf(3).publicKey())))
+                .isTrue();
     }
 
     private Outcome payWages() {

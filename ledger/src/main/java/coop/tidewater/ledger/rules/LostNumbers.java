@@ -59,7 +59,8 @@ public final class LostNumbers {
                 false,
                 accounts.count(),
                 records.spaces().count(),
-                records.posts().count());
+                records.posts().count(),
+                records.governance().proposalCount());
         restarts().put(height, left);
     }
 
@@ -108,6 +109,9 @@ public final class LostNumbers {
         }
         if (hasAny(named.posts, left.posts(), records.posts().count())) {
             return Optional.of(Verdict.NO_SUCH_POST);
+        }
+        if (hasAny(named.proposals, left.proposals(), Long.MAX_VALUE)) {
+            return Optional.of(Verdict.NO_SUCH_PROPOSAL);
         }
         return named.spaces.stream()
                 .filter(space -> space < left.spaces() && !(named.polls.isEmpty() && named.versions.isEmpty()))

@@ -18,6 +18,7 @@ import java.util.Optional;
 final class Named {
     final List<Long> accounts = new ArrayList<>();
     final List<Long> posts = new ArrayList<>();
+    final List<Long> proposals = new ArrayList<>();
 
     // At most one, with its rolls and polls, and its records' versions.
     final List<Long> spaces = new ArrayList<>();
@@ -63,6 +64,7 @@ final class Named {
                 asked.fee().ifPresent(fee -> accounts.add(fee.recipient()));
                 asked.writes().forEach(write -> versions.add(write.expected()));
             }
+            case Operation.WithdrawApproval asked -> proposals.add(asked.proposal());
             default -> {} // The rest name only their subject, or take a supermajority of operators.
         }
     }

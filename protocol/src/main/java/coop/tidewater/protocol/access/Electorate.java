@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.access;
 
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ public record Electorate(LongFunction<Optional<Account>> accounts, long timeMill
 
     public boolean isFirstKey(Board.Trustee trustee) {
         return holdsKey(trustee)
+                && (version < Version.THIRD || !trustee.key().equals(PublicKey.nobodys()))
                 && accessOf(trustee.account()).keys().getFirst().equals(trustee.key());
     }
 

@@ -6,11 +6,11 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.time.Duration;
 
 /**
- * How many accounts, spaces and posts a rescue has left. Higher numbers may have stood for others in the blocks that it gave up.
+ * How many accounts, spaces, posts and proposals a rescue has left. Higher numbers may have stood for others in the blocks that it gave up.
  *
  * @param timeMillis that of the restart, until a later block has taken a position. It has then resumed, and this is that block's time
  */
-public record Restart(long timeMillis, boolean hasResumed, long accounts, long spaces, long posts) {
+public record Restart(long timeMillis, boolean hasResumed, long accounts, long spaces, long posts, long proposals) {
     /** No action that a library signed before a rescue expires later than this after the network has resumed. */
     public static final Duration LONGEST_LIFE = Duration.ofMinutes(21);
 
@@ -29,7 +29,7 @@ public record Restart(long timeMillis, boolean hasResumed, long accounts, long s
     }
 
     public Restart resumedAt(long blockMillis) {
-        return new Restart(blockMillis, true, accounts, spaces, posts);
+        return new Restart(blockMillis, true, accounts, spaces, posts, proposals);
     }
 
     /** Whether the action may have been signed before the rescue, going by its expiry. */
@@ -39,10 +39,15 @@ public record Restart(long timeMillis, boolean hasResumed, long accounts, long s
     }
 
     public static Restart decode(Decoder in) {
-        return new Restart(in.varint(), in.flag(), in.varint(), in.varint(), in.varint());
+        return new Restart(in.varint(), in.flag(), in.varint(), in.varint(), in.varint(), in.varint());
     }
 
     public void encode(Encoder out) {
-        out.varint(timeMillis).flag(hasResumed).varint(accounts).varint(spaces).varint(posts);
+        out.varint(timeMillis)
+                .flag(hasResumed)
+                .varint(accounts)
+                .varint(spaces)
+                .varint(posts)
+                .varint(proposals);
     }
 }
