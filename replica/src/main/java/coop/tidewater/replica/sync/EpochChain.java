@@ -88,7 +88,7 @@ final class EpochChain {
         }
         Roster roster = certifier.roster();
         // Of two restarts either may be the later, and honest nodes that the later went without are on the other.
-        int needed = own.restartsFrom(parting.getAsLong()).isEmpty() ? roster.tolerated() + 1 : roster.supermajority();
+        int needed = own.restartsFrom(parting.getAsLong()).isEmpty() ? neededToLeave(roster) : roster.supermajority();
         if (!other.restartsFrom(parting.getAsLong()).isEmpty()
                 && peers.epochsNamedBy(roster).getOrDefault(other.id(), 0L) >= needed) {
             proved = other;
@@ -139,7 +139,14 @@ final class EpochChain {
                 .filter(named -> named.getKey().number() > end.epoch() && proved.contains(named.getKey()))
                 .mapToLong(Map.Entry::getValue)
                 .sum();
-        return beyond > roster.tolerated();
+        return beyond >= neededToLeave(roster);
+    }
+
+    /** How many must name a restart. If an honest peer is still in the ledger's epoch, it may be one that was signed and dropped. */
+    private int neededToLeave(Roster roster) {
+        long staying =
+                peers.epochsNamedBy(roster).getOrDefault(certifier.lineage().id(), 0L);
+        return staying > roster.tolerated() ? roster.supermajority() : roster.tolerated() + 1;
     }
 
     /** The proved end of an epoch, if the ledger has gone as far without it. Only a rescue can do that. */

@@ -83,7 +83,6 @@ class RivalHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-3: a late disk would see the same", withExceptions = AssertionError.class)
     void norForARestartThatWasDroppedAndToWhichLiarsHaveLuredOneNode() {
         Lineage own = handedOver(common, 1);
         startOn(own);
@@ -91,6 +90,31 @@ class RivalHistoriesTest {
         hear(own, 4, 5, 6);
         hear(rescued, 1, 2, 3);
 
+        assertThat(chain.missedEnd()).isEmpty();
+    }
+
+    @Test
+    void norTheLaterBlocksOfTheEpochThatSuchARestartEnds() {
+        certifier.resumeAt(blockInPlaceOf(endOf(rescued)), common);
+        hear(common, 4, 5, 6);
+
+        hear(rescued, 1, 2, 3);
+        assertThat(chain.missedEnd()).isEmpty();
+
+        hear(rescued, 4);
+        assertThat(chain.missedEnd()).contains(endOf(rescued));
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-3: a late disk would see the same", withExceptions = AssertionError.class)
+    void norIfItHearsThoseBeforeItsHonestPeers() {
+        Lineage own = handedOver(common, 1);
+        startOn(own);
+
+        hear(rescued, 1, 2, 3);
+        assertThat(chain.missedEnd()).isEmpty();
+
+        hear(own, 4, 5, 6);
         assertThat(chain.missedEnd()).isEmpty();
     }
 
