@@ -6,4 +6,4 @@
 
 **Fix.** Both go by the record. The new board is priced when it is written down, with whatever bylaws are left by then.
 
-**Test.** `MembersVotesTest.alsoIfAnotherBoardHasComeByTheClock`. Without the fix, 3,360 bytes too many came back.
+**Test.** `MembersVotesTest.alsoIfAnotherBoardHasComeByTheClock`. Without the fix, 3,360 bytes too many came back. The finder's script passes on real nodes, and so does its control.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one key can always do, and what it cannot do alone. */
 class ObjectionsTest {
@@ -92,6 +93,18 @@ class ObjectionsTest {
     void inADemoOrUnderVersion2ALeapOfTheClocksEndsADelay() {
         assertThat(List.of(town, Town.real(Version.SECOND)))
                 .noneMatch(each -> isStillTheOwners(each, stalledDuringATheft(each, DELAY.toMillis())));
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-76: a stall takes no position (attack7-4)", withExceptions = AssertionError.class)
+    void anAccountThatAStallHasChangedIsAtAnotherPosition() {
+        Town real = Town.real(Version.THIRD);
+        Ledger stalled = stalledDuringATheft(real, DELAY.toMillis());
+        long before = stalled.applied().position();
+
+        real.order(stalled);
+
+        assertThat(stalled.applied().position()).isGreaterThan(before);
     }
 
     private static Ledger stalledDuringATheft(Town town, long millis) {
