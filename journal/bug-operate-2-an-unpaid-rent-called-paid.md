@@ -9,3 +9,5 @@
 **Tests.** `CollectedTest.aMarkOfVersion1NeverCallsAnotherRentPaid`, and `OwedOrPaidTest.oneRentSaysNothingOfAnother` for the two like guesses, which fails under version 2's rules.
 
 The tester's script still shows the bug, since it leaves the network in version 2, whose rules cannot change. It was ported: it votes for version 3 after the move, and pays the rent that has begun, because the other is now refused as in [user-1](bug-user-1-a-first-rent-paid-ahead.md). That script and its control pass.
+
+**The command made the same guess.** A later run of the control failed: the [check for a renamed rent](bug-k-20-rent-under-another-name.md) took any mark of version 1 or 2 for an ended rent to this payee, and said so. Such a mark now counts only if no mandate explains it, and the month's statement shows a payment to that payee. A rent that version 2 wholly forgave so gets no warning. The first case of `CollectedTest` tests it.

@@ -207,8 +207,7 @@ final class ClaimCommands {
                 recipient, sum, ClaimReference.of(PaymentRun.normalised(name)), new ClaimCode(party.own(), 0).asMade());
         party.acting.perform(session -> {
             long sum = amount == null
-                    ? unfinished(party, paying, session)
-                            .orElseGet(() -> leftOf(name, party.dues(session, creditor), session))
+                    ? leftOf(name, party.dues(session, creditor), session, unfinished(party, paying, session))
                     : session.unit().parse(amount);
             // All that is left cannot have been paid, though last month's rent was as much.
             session.outbox().heedOtherDevices(amount != null);
@@ -283,10 +282,13 @@ final class ClaimCommands {
     }
 
     /** Not of an invoice that is only offered, whose amount the member may never have seen. */
-    private static long leftOf(String name, Dues dues, Session session) {
+    private static long leftOf(String name, Dues dues, Session session, Optional<Long> unfinished) {
         List<Due> owed =
                 dues.owedBy().stream().filter(due -> isCalled(name, due)).toList();
         if (owed.isEmpty()) {
+            if (unfinished.isPresent() && dues.offered().stream().noneMatch(due -> isCalled(name, due))) {
+                return unfinished.get();
+            }
             Due offer = called(name, dues.offered().stream(), session).getFirst();
             throw new CommandException(
                     "say how much you pay, since you have not accepted it: " + ClaimWords.of(offer, session.unit()));

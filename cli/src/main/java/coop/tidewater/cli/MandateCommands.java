@@ -15,7 +15,6 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
-import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
@@ -28,6 +27,8 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,6 +77,11 @@ final class MandateCommands {
                 .flatMap(found -> found.accessAt(present.block().timeMillis()).mandate(name))
                 .filter(found -> !found.held())
                 .isPresent();
+        Supplier<Stream<StatementLine>> payments =
+                () -> Statement.of(session.client(), payer, Statement.Period.of(month), present)
+                        .unopenedEntries()
+                        .map(Statement.Entry::line)
+                        .filter(line -> line.flow() == StatementLine.Flow.PAID && line.counterparty() == payee);
         if (stands) {
             // This may be the repeat of the command that granted it. A new vote could arrive after it is collected and
             // has ended.
@@ -83,18 +89,16 @@ final class MandateCommands {
                     .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
                             + Words.harmless(name) + "\" already. 'commons mandate cancel' ends it");
         } else if (!voting.acting().isBesideRent()
-                && Statement.of(session.client(), payer, Statement.Period.of(month), present)
-                        .unopenedEntries()
-                        .map(Statement.Entry::line)
-                        .anyMatch(line -> line.flow() == StatementLine.Flow.PAID
-                                && line.counterparty() == payee
-                                && new SealedReferences(session.client(), payer).mayBeCalled(line, name))) {
+                && payments.get()
+                        .anyMatch(line -> new SealedReferences(session.client(), payer).mayBeCalled(line, name))) {
             throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
                     + Words.harmless(name) + "\" in " + month
                     + " already, or for something that this key cannot read. If that was this month's, add --from "
                     + month.plusMonths(1)
                     + ". If it was for an earlier one, add --beside-rent");
-        } else if (!voting.acting().isBesideRent() && hasSettledAnEndedRent(present, name, payee)) {
+        } else if (!voting.acting().isBesideRent()
+                && hasSettledAnEndedRent(
+                        present, name, payee, () -> payments.get().findAny().isPresent())) {
             throw new CommandException("nothing was sent, because a monthly payment to " + AccountName.of(payee)
                     + " that has ended is paid for " + month + ". If this one takes its place, add --from "
                     + month.plusMonths(1) + ". If both are owed, add --beside-rent");
@@ -103,20 +107,12 @@ final class MandateCommands {
     }
 
     /** To the ledger, a rent under a new name is another rent. */
-    private static boolean hasSettledAnEndedRent(Reading<Account> present, String name, long payee) {
+    private static boolean hasSettledAnEndedRent(
+            Reading<Account> present, String name, long payee, BooleanSupplier wasPaid) {
         long timeMillis = present.block().timeMillis();
         return present.value()
                 .filter(payer -> payer.collected()
-                        .hasBesides(
-                                payee,
-                                monthOf(timeMillis),
-                                Stream.concat(
-                                                Stream.of(name),
-                                                payer.accessAt(timeMillis)
-                                                        .monthlies()
-                                                        .map(Mandate.Monthly::name))
-                                        .map(ClaimKey::markOf)
-                                        .toList()))
+                        .hasEndedBesides(name, payee, monthOf(timeMillis), payer.accessAt(timeMillis), wasPaid))
                 .isPresent();
     }
 

@@ -144,6 +144,16 @@ class ClaimCommandsTest {
             long position = client.submit(action).join().position();
 
             assertThat(network.fails("claim pay bob Rent --as alice")).contains("Position " + position + ":");
+
+            network.succeeds("mandate monthly Shed carol 60 --as alice");
+            String part = network.succeeds("claim pay carol Shed 25 --sign-only --as alice")
+                    .strip();
+            Action ofPart = Action.of(HexFormat.of().parseHex(part));
+            client.submit(ofPart).join();
+            network.succeeds("space post 0 Later --as alice"); // No later read is from before the part.
+            Files.writeString(
+                    new Outbox(client, network.wallet().path()).folder().fileOf(ofPart), part + "\n");
+            assertThat(network.succeeds("claim pay carol Shed --as alice")).contains("pays 35 credits");
         }
     }
 

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +70,20 @@ public record Collected(long month, List<Long> marks) {
     /** Whether it may have settled a rent to that recipient whose name has none of those {@linkplain ClaimKey#markOf marks}. */
     public boolean hasBesides(long recipient, long asked, List<Long> names) {
         return unlisted(marksOf(asked).stream(), recipient, names).findAny().isPresent();
+    }
+
+    /**
+     * Whether it has settled a rent to that recipient which has ended, and had another name than this.
+     *
+     * @param wasPaid whether the statement shows a payment to that recipient. The marks of earlier versions do not say whom they are to
+     */
+    public boolean hasEndedBesides(String name, long recipient, long asked, Access payer, BooleanSupplier wasPaid) {
+        List<Long> names = Stream.concat(Stream.of(name), payer.monthlies().map(Mandate.Monthly::name))
+                .map(ClaimKey::markOf)
+                .toList();
+        return unlisted(explainedBy(payer).marksOf(asked).stream(), recipient, names)
+                .distinct()
+                .anyMatch(other -> other != OLDER_NAMES || wasPaid.getAsBoolean());
     }
 
     /** What {@link #hasBesides} still lacks beside those names' marks. List them only for a name that it {@linkplain #hasName has} not. */

@@ -7,14 +7,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CollectedTest {
     private static final PublicKey KEY = PublicKey.of(new byte[PublicKey.BYTES]);
     private static final long MONTH = 684;
+
+    @Test
+    void aMarkOfVersion2IsOfAnEndedRentOnlyIfItsMandateIsGoneAndThatLandlordWasPaid() {
+        Access plain = Access.of(SigningKey.generate().publicKey());
+        Access renting = plain.withMandate(
+                "Rent", Optional.of(new Mandate.Monthly(plain.keys().getFirst(), "Rent", 7, 50, 5)));
+        Collected settled = Collected.NONE.withInVersion2("Rent", 7, 4);
+
+        assertThat(List.of(
+                        settled.hasEndedBesides("Studio", 7, 4, plain, () -> true),
+                        settled.hasEndedBesides("Studio", 8, 4, plain, () -> false),
+                        settled.hasEndedBesides("Studio", 7, 4, renting, () -> true)))
+                .containsExactly(true, false, false);
+    }
 
     @Test
     void aMonthThatVersion1PaidStaysPaidUnderAnotherSpelling() {
