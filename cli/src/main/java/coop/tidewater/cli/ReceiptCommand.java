@@ -11,6 +11,7 @@ import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,6 +80,7 @@ final class ReceiptCommand implements Task {
                 .join()
                 .filter(entry -> entry.transaction() instanceof Payment paid
                         && paid.payer() == row.payer()
+                        && PaymentName.same(paid.run(), row.run())
                         && paid.row() == row.row()
                         && paid.recipient() == row.recipient()
                         && paid.amount() == row.amount())
