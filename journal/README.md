@@ -663,6 +663,11 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [attack3-1](bug-attack3-1-paused-during-the-vote-on-its-keys.md) A node that was paused during the vote on its new keys stayed out
 - [attack3-2](bug-attack3-2-a-copy-took-the-old-key.md) A copy of a node took the old key, and an honest seat was convicted
 - [attack4-1](bug-attack4-1-retired-numbers-came-back.md) Retired account numbers came back, and halted the network
+- [Four leads on the fixes of k-28, k-75 and k-81](bug-attack4-leads-removals-and-keys.md)
+- [attack5-1](bug-attack5-1-a-silent-spares-keys.md) A repaired machine took the old keys of a silent spare
+- [attack5-2](bug-attack5-2-a-copy-from-a-backup-signed.md) A copy from a backup signed beside its original
+- [attack7-2](bug-attack7-2-a-lost-withdrawal.md) A lost withdrawal hit a proposal that was made after the rescue
+- [attack7-3](bug-attack7-3-a-retired-number-as-an-officer.md) A retired number became an officer, and the treasury's credits were stuck
 - [clients2-1](bug-clients2-1-a-killed-rotation.md) A killed `key rotate` could not be finished
 - [clients2-2](bug-clients2-2-a-feed-skips-after-a-rescue.md) The TypeScript feed skipped entries after a rescue
 - [clients2-3 and k-12](bug-clients2-3-a-refusal-was-taken-for-proof.md) A change of keys lost closed spaces and sealed references
@@ -680,6 +685,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients4-1 and 2](bug-clients4-1-and-2-the-page-paid-a-rent-twice.md) In the next month, the page paid twice
 - [clients4-3 and 4](bug-clients4-3-and-4-a-liar-held-a-mirror-back.md) One liar held a mirror back for good
 - [clients4-5](bug-clients4-5-a-reader-read-private-posts.md) An account's reader could read its posts in private spaces
+- [clients5-3, 4 and 7](bug-clients5-3-and-4-gaps-in-the-second-folders-guard.md) A second folder still paid a part, an unread reference or a link again
+- [clients5-5](bug-clients5-5-a-leaving-key-heard-of-payments.md) A key that was being removed still got pushes about payments
+- [clients5-6](bug-clients5-6-ended-bylaws-refund-too-much.md) Ended bylaws gave back too much memory, which halted every node
 - [clients-1](bug-clients-1-the-feed-stopped-at-a-bounce.md) The TypeScript feed stopped for good at a bounced rent
 - [clients-2](bug-clients-2-a-true-statement-was-rejected.md) `commons verify` rejected the TypeScript library's true statement
 - [clients-3](bug-clients-3-a-request-was-paid-twice.md) A request was paid twice, by the command's own advice
@@ -690,6 +698,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients-9](bug-clients-9-a-run-never-ended.md) A pay run sent a refused batch without end
 - [clients-10](bug-clients-10-three-sheets-misread.md) A time, a formula and a title were misread in silence
 - [clients-11](bug-clients-11-hidden-files-of-macos.md) A folder that was copied on macOS could not be listed
+- [Leads about the TypeScript outbox, pushes and registers](bug-clients-leads-a-full-disk-and-pushes.md)
 - [Leads about the command, registers and webhooks](bug-clients-leads-late-repeats-and-links.md)
 - [core2-1](bug-core2-1-late-ballots-after-an-outage.md) After an outage, a ballot that was signed after the close was counted
 - [core2-2](bug-core2-2-receipts-forgotten-early.md) Receipts were forgotten early when snapshots were frequent
@@ -699,9 +708,12 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [core3-4](bug-core3-4-restarts-in-turn-lose-texts.md) Nodes that restarted in turn lost the texts of posts with receipts
 - [core4-1](bug-core4-1-late-ballots-in-slow-rounds.md) While rounds were slow, late ballots were counted
 - [core4-2 and core4-3](bug-core4-2-a-spare-approval-stayed.md) What bylaws left behind
+- [core5-1 and core5-2](bug-core5-1-and-2-a-run-paid-a-retired-number.md) A run paid a retired number
+- [core5-3](bug-core5-3-evidence-replaced-a-key.md) `roster export-evidence` replaced any file, even a key
 - [door-1](bug-door-1-a-killed-mirror-lost-warnings.md) A killed mirror lost the warning that keys had changed
 - [door-2](bug-door-2-a-removed-key-kept-hearing.md) A key that had left an account still got its pushes
 - [fulldisk-1](bug-fulldisk-1-full-disks-on-every-node.md) Full disks on every node lost all receipts
+- [The door did not notice that a client had hung up](bug-hang-up-unnoticed.md)
 - [history-2](bug-history-2-ready-without-shards.md) A running node without its shards stayed ready
 - [k-1](bug-k-1-every-operator-gives-too-low-an-epoch.md) A rescue in which every operator gives too low an epoch
 - [k-2, k-7, k-4 and k-60](bug-k-2-beyond-a-third.md) Losses once over a third of the disks are gone
@@ -733,12 +745,13 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-48](bug-k-48-full-allowances-of-forks.md) 99 forkers with full allowances stop receipts for about 40 s
 - [k-50](bug-k-50-liars-raise-their-own-quota.md) On thin links, liars raised their own quota of pulls
 - [k-52](bug-k-52-a-closed-space-without-its-key-notes.md) A closed space took no more posts once its key notes were gone
+- [k-53](bug-k-53-a-receipt-for-each-copy.md) Goodput falls in an overload
 - [k-54](bug-k-54-a-ledger-that-gained-nothing.md) A node that returned into an overload stayed behind
 - [k-56](bug-k-56-a-slow-peer-holds-up-the-move.md) One slow peer could hold up a node's move for hours
 - [k-58](bug-k-58-a-rescue-can-be-held-up.md) A rescue can be held up
 - [k-59](bug-k-59-one-bad-checksum.md) One bad checksum made a node distrust its whole disk
 - [k-63](bug-k-63-a-storm-of-handshakes.md) A stall starts a storm of TLS handshakes that lasts as long as the load
-- [k-64](bug-k-64-what-liars-can-make-a-node-hold.md) Among 300 nodes, liars may be able to fill a node's heap
+- [k-64](bug-k-64-what-liars-can-make-a-node-hold.md) Among 300 nodes, liars could fill a node's heap
 - [k-66](bug-k-66-too-few-links.md) A node with too few links waits
 - [k-68, k-94, and a slow start](bug-k-68-slow-pages-slow-starts-and-texts-that-stay.md)
 - [k-69](bug-k-69-an-archives-first-address.md) A node read an archive only at its name's first address
@@ -747,9 +760,12 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-72 and others](bug-k-71-thefts-and-leaks-that-stay.md) Thefts, leaks and floods that stay
 - [k-73 and k-76](bug-k-73-stewards-and-thieves.md) What a steward or a thief can take
 - [k-74, k-75 and k-101](bug-k-74-what-an-old-board-keeps.md) What an old board keeps
+- [k-76](bug-k-76-a-delay-ran-on-in-a-stall.md) A delay ran on in a stall
 - [k-79](bug-k-79-a-removed-device-in-a-large-space.md) A removed device read on in a large closed space
 - [k-81](bug-k-81-a-leaving-key-read-on.md) A stolen key read on until its removal was due
+- [k-84, k-85 and k-88 to k-90](bug-k-84-floods-that-stay.md) Floods that stay
 - [k-86, k-83, k-92 and k-95](bug-k-86-crowded-blocks-and-small-leaks.md) Crowded blocks, small leaks and nuisances
+- [k-87 and k-91](bug-k-87-long-json-and-key-updates.md) Long JSON and TLS key updates held the clients' thread
 - [k-93](bug-k-93-a-forger-learns-used-numbers.md) A forger learns which numbers an account has used
 - [k-95 and k-30](bug-k-95-sealing-and-bounces.md) Sealing and bounces
 - [k-96](bug-k-96-a-lost-proof-of-a-fork.md) The proof of a fork was lost if all who held it restarted
@@ -759,6 +775,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [model-4 and 6](bug-model-4-and-6-parts-and-held-arrears.md) Parts and held arrears
 - [model-5](bug-model-5-no-sealed-payment-after-a-forgiven-rent.md) No sealed payment went to a landlord whose rent was forgiven and had ended
 - [model-7](bug-model-7-a-bare-row-reached-an-invoice.md) A row without a reference reached an invoice
+- [model-8](bug-model-8-an-inherited-refund.md) An invoice from version 2 inherited an old refund
 - [operate2-1](bug-operate2-1-lost-actions-hit-other-things.md) After a rescue, resent actions erased another post, voted in another poll and paid another member
 - [operate2-2 and clients2-8](bug-operate2-2-a-folder-keeps-a-given-up-account.md) After a rescue, `commons pay dana` paid a stranger
 - [operate2-3](bug-operate2-3-a-half-paid-run-at-the-move.md) A treasury's half-paid run could not cross the move from version 1
@@ -770,6 +787,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [operate4-2](bug-operate4-2-new-keys-and-a-lost-ledger.md) A node that lost its ledger before the vote on its new keys stayed out
 - [operate4-4](bug-operate4-4-audit-and-prune-after-a-torn-write.md) `audit` and `prune` called a torn ledger corrupt
 - [operate4-5](bug-operate4-5-a-change-of-keys-stalls-the-network.md) A change of keys with one node down stopped the network for a minute
+- [operate5-1](bug-operate5-1-a-second-outage-lost-texts.md) A second outage lost the texts of posts with receipts
+- [operate5-2 and 3](bug-operate5-2-and-3-a-runs-rows-without-receipts.md) Rows of a resumed run had no position or receipt
+- [operate5-4](bug-operate5-4-audit-after-a-lost-text.md) `audit` failed a sound folder after a text was given up
 - [operate-1](bug-operate-1-prune-before-the-move.md) `prune` locked a node of version 1 out of its network
 - [operate-2](bug-operate-2-an-unpaid-rent-called-paid.md) In the month of the move, an unpaid rent was called paid
 - [operate-3](bug-operate-3-no-new-node-key.md) `coop init --new-node-key` made no key
@@ -790,6 +810,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [page-4](bug-page-4-four-small-faults.md) The page offered what could not be done, and lost a refused post
 - [promises-2](bug-promises-2-a-distant-node-is-needed.md) One slow node and one crash stopped receipts for minutes
 - [After two rescues, a stranger's account passed for an old one](bug-rescue-links-after-two-rescues.md)
+- [A rescue's lock kept erased texts until a fast clock's date](bug-rescue-lock-of-a-plan-from-the-future.md)
 - [review-1](bug-review-1-a-decoy-starves-pulls.md) One liar's decoy stopped all blocks
 - [rules-1](bug-rules-1-the-last-account-leaves.md) Every node halted after a co-op's last account had left
 - [rules-2 and rules-8](bug-rules-2-and-8-a-settled-month-came-back.md) A settled month of rent was owed again
@@ -799,10 +820,14 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [rules-7](bug-rules-7-arrears-under-a-long-name.md) Arrears under a long name could not be paid
 - [rules-9](bug-rules-9-a-frozen-accounts-halt.md) A frozen account's first halt was refused
 - [rules-10](bug-rules-10-a-treasurys-key-named-a-reader.md) A treasury's own key named a reader
+- [Two leads about `commons claim pay`](bug-rules-leads-claim-pay.md)
 - [Leads from the test of the ledger's rules](bug-rules-leads-closed-accounts.md)
-- [Seed 9200490](bug-seed-9200490-shards-came-too-late.md) A node still lacked shards two minutes after all had healed
+- [Seed 9200490](bug-seed-9200490-shards-came-too-late.md) On thin links, repairs of history threw away what they had fetched
+- [Seed 10100180](bug-seed-10100180-a-flood-that-outlasted-its-window.md) An emptied node lacked its shards two minutes after all had healed
+- [Seed 10101983](bug-seed-10101983-a-liar-that-tripped.md) A simulated liar failed on an empty item
 - [shards-1 and history-1](bug-shards-1-a-newcomer-claimed-what-it-never-fetched.md) A newcomer claimed shards that it never fetched
 - [shards-2](bug-shards-2-what-waits-for-the-scrub.md) What waits for the scrub
+- [Version 1's spellings of a rent](bug-spellings-rents-of-version-1.md)
 - [storage-1](bug-storage-1-a-hung-disk-said-serving.md) A node whose disk hung said that it served
 - [What was left of storage-1](bug-storage-1b-a-ledger-that-hangs-alone.md) A ledger that hangs alone
 - [storage-2](bug-storage-2-snapshots-out-of-step.md) After a change of `snapshot-blocks`, no two nodes offered one snapshot
@@ -813,7 +838,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [storage-7](bug-storage-7-a-manifest-that-was-cut-short.md) A manifest that was cut short dropped a table unnoticed
 - [storage-8](bug-storage-8-a-failed-sync-was-read-back.md) What a sync had failed to write was read back
 - [tests-1](bug-tests-1-a-first-read-missed-a-tests-limit.md) A first read from an archive missed a test's limit
+- [tests-2](bug-tests-2-a-failure-without-its-cause.md) `Version1NetworksTest` failed once, and its cause was not printed
 - [tests-2](bug-tests-2-two-that-failed-on-a-busy-machine.md) Two tests failed on a busy machine
+- [Three observations that had no explanation](bug-three-old-observations.md)
 - [upgrade-1](bug-upgrade-1-a-slow-clock-blocks-the-outbox.md) In a private network, a device whose clock was an hour behind could never settle an expired action
 - [user-1](bug-user-1-a-first-rent-paid-ahead.md) A first rent that was paid ahead was collected again
 - [user-2](bug-user-2-a-total-became-a-member.md) A register's total became a member, and was paid
