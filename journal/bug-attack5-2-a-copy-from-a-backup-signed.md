@@ -16,3 +16,5 @@ Four cases of `ComingBackTest` give a node less than 15 s to come back. They now
 The simulator's twins skip it too. They start from the original's disk again, and not as restored, so they fork at once and go on in a stall.
 
 **What stays.** Two copies that start at the same moment, or of which one is cut off while the other listens, can both sign. Each then hears just what it would hear if it were alone. The listening also ends with its epoch, and begins again only if the original is heard of in the next.
+
+**What the listening broke.** A node also put off the repair of its shards for those 15 s. In `LedgersBehindTheirLogsTest.alsoIfThatNodeLacksTheBlocksWhichWereReleased` the others then lost theirs, and eight periods stayed unsealed. Repairs now begin with the listening, and that test passes unchanged.

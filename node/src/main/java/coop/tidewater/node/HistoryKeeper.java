@@ -107,7 +107,7 @@ final class HistoryKeeper implements HistoryEffects {
         }
         tickBeganMillis = clock.nowMillis();
         tickMillis = Long.MAX_VALUE;
-        boolean isCurrent = replica.isCurrent();
+        boolean isCurrent = replica.mayKeepHistory();
         boolean isFillingIn = replica.isFillingIn();
         own.execute(() -> {
             HistoryHealth now = HistoryHealth.UNKNOWN;

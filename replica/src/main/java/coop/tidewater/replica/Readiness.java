@@ -50,9 +50,17 @@ record Readiness(
 
     /** Whoever sees a node answer takes it to be back, and may stop the next. So it answers only once it could sign. */
     boolean isCurrent() {
+        return hasCurrentState() && (!epoch.isSeated() || epoch.guard.mayBeCountedOn());
+    }
+
+    /** History is at risk for as long as its shards are missing, so their repair does not wait for the listening. */
+    boolean mayKeepHistory() {
+        return isCurrent() || (hasCurrentState() && epoch.guard.hasBegunToListen());
+    }
+
+    private boolean hasCurrentState() {
         return !epoch.isHindered()
-                && ((blockSync.mayAnswerReads() && readGate.isOpen()) || epoch.indirectReach.isProved())
-                && (!epoch.isSeated() || epoch.guard.mayBeCountedOn());
+                && ((blockSync.mayAnswerReads() && readGate.isOpen()) || epoch.indirectReach.isProved());
     }
 
     /** A node that is far behind may vote, but signs no block. One that follows only the blocks does neither. */

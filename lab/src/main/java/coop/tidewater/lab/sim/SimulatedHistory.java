@@ -82,7 +82,7 @@ final class SimulatedHistory implements HistoryEffects {
     }
 
     private void tick(Replica replica) {
-        health = reconciler.tick(replica.isCurrent(), replica.isFillingIn());
+        health = reconciler.tick(replica.mayKeepHistory(), replica.isFillingIn());
         replica.awaitsShards(health.awaited());
         processor.later(Micros.ofMillis(Reconciler.TICK_MILLIS), () -> toReplica.accept(this::tick));
     }
