@@ -16,4 +16,4 @@
 
 At seed 5002794, version 2 had swept a refund away while its invoice was still open. That is rules-4, done before the upgrade, and version 3 then takes that refund a second time. The judge now looks for such a refund after each block, so the life is upgraded before the sweep.
 
-**Still open.** An invoice that was never refunded has the same records, and nodes keep no old blocks. Nor does an invoice say when it was billed or first paid. So a rule would have to refuse the first refund of every invoice that may be from version 2. It takes an invoice that stayed open for 400 days after its refund, and a seller who then asks for that refund again. `OwedOrPaidTest.aRefundThatVersion2HasForgottenIsNotOwedAgain` is expected to fail.
+**Still open.** An invoice that was never refunded has the same records, and nodes keep no old blocks. Nor does an invoice say when it was billed or first paid. So a rule would have to refuse the first refund of every invoice that may be from version 2. It takes an invoice that stayed open for 400 days after its refund, and a seller who then asks for that refund again. `OwedOrPaidTest.aRefundThatVersion2HasForgottenIsNotOwedAgain` is expected to fail. So is `DebtModelTest.norIsARefundThatItDeleted`, which upgrades that seed after the sweep.

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 
 /** What each creditor's own lists say is left to pay. A wrong debt shows there at once, and in a verdict perhaps years later. */
 final class DebtLists {
+    static final String FORGOTTEN_REFUND = "a refund is forgotten before its invoice";
+
     private record Reading(Optional<TreeRoot> tree, long month, Map<ClaimKey, Long> left) {}
 
     private final Townsfolk folk;
@@ -31,10 +33,8 @@ final class DebtLists {
                 .filter(owed -> !listedBy(owed.getKey()).equals(owed.getValue()))
                 .findFirst()
                 .map(owed -> describe(listedBy(owed.getKey()), owed.getValue()))
-                .or(() -> model.tabs()
-                        .filter(this::lacksItsRefund)
-                        .findAny()
-                        .map(tab -> "a refund is forgotten before its invoice\n" + tab));
+                .or(() ->
+                        model.tabs().filter(this::lacksItsRefund).findAny().map(tab -> FORGOTTEN_REFUND + "\n" + tab));
     }
 
     private boolean lacksItsRefund(ModelTab tab) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger pays what the {@link DebtModel} says is owed, and no more. {@code -Dseeds=N -DfirstSeed=N} runs other seeds. */
 class DebtModelTest {
@@ -108,7 +109,16 @@ class DebtModelTest {
     }
 
     @Test
+    @ExpectedToFail(value = "model-8: version 3 takes it a second time", withExceptions = AssertionError.class)
     void norIsARefundThatItDeleted() {
+        DebtLife life = upgraded(5_002_794, Version.SECOND, STEPS / 3, Set.of(DebtLists.FORGOTTEN_REFUND));
+        for (int step = 0; step < STEPS; step++) {
+            disagreement(life::step).ifPresent(what -> assertThat(what).isEqualTo(DebtLists.FORGOTTEN_REFUND));
+        }
+    }
+
+    @Test
+    void thatLifeAgreesIfItIsUpgradedBeforeTheRefundIsDeleted() {
         agreesIn(5_002_794);
     }
 
@@ -135,10 +145,16 @@ class DebtModelTest {
 
     /** It has lived under version 2 for so many steps, or until just before that version's first wrong answer. */
     private static DebtLife upgraded(long seed, int foundingVersion, int steps) {
+        return upgraded(seed, foundingVersion, steps, Set.of());
+    }
+
+    private static DebtLife upgraded(long seed, int foundingVersion, int steps, Set<String> overlooked) {
         var life = new DebtLife(seed, foundingVersion, _ -> {});
         for (int step = 0; step < steps; step++) {
-            if (disagreement(life::calmStep).isPresent()) {
-                return upgraded(seed, foundingVersion, step);
+            if (disagreement(life::calmStep)
+                    .filter(what -> !overlooked.contains(what))
+                    .isPresent()) {
+                return upgraded(seed, foundingVersion, step, overlooked);
             }
         }
         life.upgrade();

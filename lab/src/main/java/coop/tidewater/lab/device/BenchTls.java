@@ -89,7 +89,7 @@ public final class BenchTls {
         try {
             return SslContextBuilder.forClient()
                     .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
-                    .protocols("TLSv1.3", "TLSv1.2")
+                    .protocols(OpenSsl.isAvailable() ? new String[] {"TLSv1.3"} : new String[] {"TLSv1.3", "TLSv1.2"})
                     .option(OpenSslContextOption.GROUPS, new String[] {"X25519", "P-256"})
                     .option(OpenSslContextOption.USE_TASKS, false)
                     .trustManager(InsecureTrustManagerFactory.INSTANCE)

@@ -244,12 +244,27 @@ class ComingBackTest {
     /** The rest are no supermajority, so the node has every block, and still cannot get past its former self. */
     @Test
     void aNodeThatLostItsDiskDoesNotSayThatItServesUntilItMaySign() {
+        script.during(0.1, 0.2, new NoListening());
+        servesOnlyAfterTheStallAndBy(18);
+    }
+
+    @Test
+    void norDoesOneThatListensFirst() {
+        servesOnlyAfterTheStallAndBy(18 + 15);
+    }
+
+    @Test
+    @ExpectedToFail(value = "attack5-2: it listens for 15 s first", withExceptions = AssertionError.class)
+    void oneThatListensFirstServesAsSoon() {
+        servesOnlyAfterTheStallAndBy(18);
+    }
+
+    private void servesOnlyAfterTheStallAndBy(int second) {
         var seen = new ArrayList<Progress>();
         Result result = script.during(3, 12, new SimFault.Pause(List.of(1, 2)))
                 .during(4, 4.1, new SimFault.LostDisk(ONLY_RETURNER, SimFault.LostDisk.Loss.ONLY_THE_FOUNDING_STATE))
-                .during(0.1, 0.2, new NoListening())
-                .during(11, 18, new Glance(RETURNER, seen))
-                .run(18);
+                .during(11, second, new Glance(RETURNER, seen))
+                .run(second);
 
         assertThat(result.violations()).isEmpty();
         assertThat(seen.getFirst().certifiedHeight()).isEqualTo(seen.getFirst().networkHeight());
@@ -305,12 +320,29 @@ class ComingBackTest {
     /** The final audit finds any block, line or post that an honest node lacks. */
     @Test
     void everyDiskIsReplacedInTurnWhileAPeerForgesWhatItServes() {
-        script.during(0.1, 0.2, new NoListening()).during(1, 36, new SimFault.LyingSyncServers(List.of(0)));
+        script.during(0.1, 0.2, new NoListening());
+        replaceADiskEvery(5);
+    }
+
+    @Test
+    void alsoIfEachNodeListensAndIsBackBeforeTheNextGoes() {
+        replaceADiskEvery(5 + 15);
+    }
+
+    @Test
+    @ExpectedToFail(value = "attack5-2: too many nodes listen at once", withExceptions = AssertionError.class)
+    void alsoIfTheNextGoesWhileItListens() {
+        replaceADiskEvery(5);
+    }
+
+    private void replaceADiskEvery(int seconds) {
+        int end = 1 + 7 * seconds;
+        script.during(1, end, new SimFault.LyingSyncServers(List.of(0)));
         for (int node = 0; node < 7; node++) {
-            script.during(
-                    2 + 5 * node, 2.5 + 5 * node, new SimFault.LostDisk(List.of(node), SimFault.LostDisk.Loss.EMPTY));
+            int loss = 2 + seconds * node;
+            script.during(loss, loss + 0.5, new SimFault.LostDisk(List.of(node), SimFault.LostDisk.Loss.EMPTY));
         }
-        Result result = script.moving(8, Membership.Kind.NEW_KEYS, 5).run(36);
+        Result result = script.moving(8, Membership.Kind.NEW_KEYS, 5).run(end);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Counters.Mark.SKIPPED_BLOCKS_FETCHED)).isPositive();
