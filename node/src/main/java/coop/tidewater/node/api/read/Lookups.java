@@ -58,7 +58,7 @@ public final class Lookups {
             case Request.AccountSince since -> accountSince(since.account(), since.timeMillis());
             case Request.EntryAt(long position) ->
                 position == 0 ? new Problem(Code.MALFORMED, "positions count from 1") : entryAt(position);
-            case Request.EntryOf(long signer, long number) -> entryOf(signer, number);
+            case Request.EntryOf(long signer, long number) -> entryOf(signer, number, Limits.NUMBER_SEARCH_TIME);
             case Request.HeadersAround(long height) ->
                 ledger.lineage().mayBeAmbiguous(height)
                         ? headersAround(height)
@@ -224,7 +224,7 @@ public final class Lookups {
                 .orElseGet(() -> OpenBlock.at(position, ledger, archives).entry(position));
     }
 
-    private Response entryOf(long signer, long number) {
+    Response entryOf(long signer, long number, Duration searchTime) {
         var query = new Query.OfNumber(signer, number);
         Optional<NumberedAccount> account =
                 ledger.read(query).open(query).filter(found -> found.use() != UsedNumbers.Use.FREE);
@@ -234,7 +234,7 @@ public final class Lookups {
         }
         var own =
                 new NumberSearch(signer, number, account.get().account().lines().position());
-        OptionalLong position = own.through(ledger.lines());
+        OptionalLong position = own.through(ledger.lines(), searchTime);
         if (position.isPresent() || own.hasSeenAll()) {
             return position.isPresent() ? entryAt(position.getAsLong()) : unused;
         }
@@ -244,7 +244,7 @@ public final class Lookups {
                     long found = lines.likelyPositionOf(signer, number)
                             .orElseGet(
                                     () -> new NumberSearch(signer, number, own.rest)
-                                            .through(lines)
+                                            .through(lines, searchTime)
                                             .orElseThrow(
                                                     () -> new ArchivedException(
                                                             "a short search of it found none; the account's statement has the position")));
@@ -271,8 +271,8 @@ public final class Lookups {
             this.rest = newestPosition;
         }
 
-        OptionalLong through(LineSource source) {
-            for (BooleanSupplier hasTime = within(Limits.NUMBER_SEARCH_TIME); rest > 0 && hasTime.getAsBoolean(); ) {
+        OptionalLong through(LineSource source, Duration time) {
+            for (BooleanSupplier hasTime = within(time); rest > 0 && hasTime.getAsBoolean(); ) {
                 Optional<SortedGroups> volume = source.volumeAt(rest);
                 OptionalLong found =
                         volume.map(groups -> groups.positionOf(account, number)).orElse(OptionalLong.empty());

@@ -20,6 +20,7 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -208,11 +209,20 @@ public final class Reads {
                 && ledger.governance().archives().mayHoldAny()) {
             return SKIPPED;
         }
-        if (answer(new Request.EntryOf(action.signer(), action.number())) instanceof Response.Entry entry) {
+        if (userOfTheNumber(action) instanceof Response.Entry entry) {
             return entry.transaction().id().equals(action.id()) ? new Response.Receipted(entry.receipt()) : closed;
         }
         unansweredNanos = host.clock().nowNanos();
         return isFillingIn ? SKIPPED : closed;
+    }
+
+    private Response userOfTheNumber(Action action) {
+        Duration time = archives.equals(ArchiveSource.NONE) ? Limits.NUMBER_SEARCH_TIME : Limits.RESENT_SEARCH_TIME;
+        try {
+            return new Lookups(ledger, archives, host.clock()).entryOf(action.signer(), action.number(), time);
+        } catch (RuntimeException e) {
+            return failed(e);
+        }
     }
 
     private Optional<Response> receipt(Hash actionId) {

@@ -35,6 +35,9 @@ public final class Limits {
     /** For an action by its number: among this node's lines, and again in an archive's. */
     public static final Duration NUMBER_SEARCH_TIME = Duration.ofSeconds(1);
 
+    /** The same among the seats' shards for an action that is sent again, whose sender takes "already used" as final. */
+    public static final Duration RESENT_SEARCH_TIME = Duration.ofSeconds(10);
+
     /** The replica is asked for its graph at most this often. */
     public static final Duration GLIMPSE_INTERVAL = Duration.ofMillis(500);
 
