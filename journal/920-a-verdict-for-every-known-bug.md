@@ -26,7 +26,8 @@ The browser test of news covers k-36, and `LostSnapshotTest` k-65. The finds who
 **The model of debts** agreed on 9,999 of 10,000 fresh seeds at `752428d1`. Seed 5002794 shows a refund that version 2 deleted (model-8).
 
 **Tests that a second reader calls looser than they were.**
-- Three time limits grew: `KeysBeforeTheVoteTest` from 240 to 600 s, one case of `RecoveryTest` from 240 to 300 s, and `Version1NetworksTest`'s audits have one each. The first also lost two cases.
+- The simulator gives nodes longer after a smuggled flood, and seed 10100180 passes only by that.
+- `Version1NetworksTest`'s three audits have a time limit each. `KeysBeforeTheVoteTest` lost two cases. Two cases of `ComingBackTest` keep their old times only without the 15 s of listening, and are expected to fail with it.
 - Most tests of the ledger run in a network named `Demo`, and so never meet k-76's rule.
 - `AbandonedEpochTest`: one abandoned block that k-16's first fix refused is believed again if its period could not be sealed.
 - The model of debts accepts *cannot tell* in two more cases, and no scenario shares the checking of signatures any more.

@@ -12,7 +12,7 @@
 
 Four cases of `ComingBackTest` give a node less than 15 s to come back. They now run without the listening, with their times and assertions unchanged. Two of them test the rule of three rounds, which the wait would hide. The random seeds, the disasters and all real nodes run with it.
 The other two also run with the listening. With their old times they are expected to fail: `oneThatListensFirstServesAsSoon`, and `alsoIfTheNextGoesWhileItListens`, where a disk replaced every 5 s stalls seven nodes. With 15 s more for each node, both pass.
-`RecoveryTest.nothingIsLostWhenEveryDisk…` can listen four times, so its timeout grew from 240 to 300 s. It took 176 s on three shared cores.
+`RecoveryTest.nothingIsLostWhenEveryDisk…` can listen four times, and takes 157 s of its 240 in CI.
 
 The simulator's twins skip it too. They start from the original's disk again, and not as restored, so they fork at once and go on in a stall.
 

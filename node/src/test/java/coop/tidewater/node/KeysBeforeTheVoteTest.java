@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Real nodes whose new keys await the vote. Only three of the four run, so no round passes while one of those is away. */
 @Tag("long")
-@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KeysBeforeTheVoteTest {
     private TestNetwork network;
 

@@ -123,7 +123,6 @@ class RecoveryTest {
     /** Each as soon as the last says that it is back. There is no archive meanwhile. */
     @Test
     @Tag("long")
-    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD) // Each of the four listens for 15 s.
     void nothingIsLostWhenEveryDiskIsReplacedInTurn() throws Exception {
         network.start(0, 1, 2, 3);
         payFor(Segment.BLOCKS);
