@@ -840,6 +840,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [tests-1](bug-tests-1-a-first-read-missed-a-tests-limit.md) A first read from an archive missed a test's limit
 - [tests-2](bug-tests-2-a-failure-without-its-cause.md) `Version1NetworksTest` failed once, and its cause was not printed
 - [tests-2](bug-tests-2-two-that-failed-on-a-busy-machine.md) Two tests failed on a busy machine
+- [tests-3](bug-tests-3-a-resent-action-was-called-used.md) An action that was sent again got "already used" in place of its receipt
 - [Three observations that had no explanation](bug-three-old-observations.md)
 - [upgrade-1](bug-upgrade-1-a-slow-clock-blocks-the-outbox.md) In a private network, a device whose clock was an hour behind could never settle an expired action
 - [user-1](bug-user-1-a-first-rent-paid-ahead.md) A first rent that was paid ahead was collected again

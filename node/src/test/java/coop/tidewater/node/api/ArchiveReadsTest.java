@@ -22,9 +22,13 @@ import coop.tidewater.ledger.archive.HistoryCopy;
 import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.lines.LineArchive;
+import coop.tidewater.ledger.lines.OldLines;
 import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.node.FreePorts;
+import coop.tidewater.node.api.read.HeldReads;
 import coop.tidewater.node.api.read.Lookups;
+import coop.tidewater.node.api.read.OldBlocks;
+import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.archive.ArchiveServer;
@@ -65,6 +69,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -192,6 +197,46 @@ class ArchiveReadsTest {
 
             fillIn(restored.ledger);
             assertThat(failureOf(asked.submit(other)).code()).isEqualTo(Problem.Code.ALREADY_USED);
+        }
+    }
+
+    /** The seats' shards have no tables of numbers, so their volumes are read one by one. */
+    @Test
+    void alsoIfTheSearchTakesSeconds() throws IOException {
+        var withoutTables = new ArchiveReader() {
+            @Override
+            public Optional<byte[]> range(String name, long offset, int length) {
+                return honest.range(name, offset, length);
+            }
+
+            @Override
+            public OldLines lines() {
+                return honest.lines()::volumeAt;
+            }
+        };
+        var source = new ArchiveSource() {
+            @Override
+            public <T> T fromAny(String what, Function<HistoryCopy, T> readAndVerify) {
+                return readAndVerify.apply(withoutTables);
+            }
+        };
+        try (var restored = ScriptedNode.keepingLittle()) {
+            takeSnapshot(restored.ledger);
+            fillIn(restored.ledger);
+            ThreadLocal<AtomicLong> looks = ThreadLocal.withInitial(AtomicLong::new);
+            restored.clock =
+                    () -> Duration.ofSeconds(looks.get().incrementAndGet()).toNanos();
+            var reads = new Reads(
+                    restored.ledger,
+                    restored,
+                    new HeldReads(restored.ledger, Runnable::run),
+                    () -> 0,
+                    new OldBlocks(() -> 0));
+
+            assertThat(reads.with(source)
+                            .finalWordOn(
+                                    Action.sign(node.network, 0, ScriptedNode.KEY, 1, new Operation.Transfer(1, 1))))
+                    .containsInstanceOf(Response.Receipted.class);
         }
     }
 
