@@ -16,4 +16,4 @@ A client remembers only which headers are true. A liar who sends part of a secti
 
 **Tests.** `AbandonedEpochTest`, `web/test/abandoned-epoch.test.ts`, and on real nodes `Version1NetworksTest.aNodeShowsAnyoneTheSealedHeadersAfterARescueUnderVersion1`. `norIsOneThatFollowedTheSameRestart` was expected to fail until then.
 
-**Cost,** only in a network that had such a rescue. A client fetches about 200 kB for each period that it looks into, and believes none of its blocks until it is sealed. The answer shows anybody the sizes of that period's blocks and bundles of posts, and which posts are erased.
+**Cost,** only in a network that had such a rescue. A client fetches about 200 kB for each period that it looks into. The answer shows anybody the sizes of that period's blocks and bundles of posts, and which posts are erased.

@@ -1,12 +1,12 @@
 /** What a client and a node say to each other (PROTOCOL.md, section 7). */
-import { Anchor, EpochEdit, Genesis } from "./blocks.ts";
+import { Anchor, EpochEdit, Genesis, Header } from "./blocks.ts";
 import { Hash } from "./crypto.ts";
 import { LineChain, LinePage } from "./lines.ts";
 import { Question, StateProof } from "./queries.ts";
 import { OverQuota } from "./quotas.ts";
 import { Inclusion } from "./receipts.ts";
 import { Pass } from "./visit.ts";
-import { bytes, choice, concat, type Decoded, optional, record, text, union, varint } from "./wire.ts";
+import { bytes, choice, concat, type Decoded, list, optional, record, text, union, varint } from "./wire.ts";
 
 export const Request = union({
   submit: [1, { action: bytes }],
@@ -68,6 +68,7 @@ export const Reply = union({
   lines: [20, { page: LinePage }],
   entry: [21, { transaction: bytes, inclusion: Inclusion }],
   earlier: [22, {}],
+  headers: [23, { headers: list(Header) }],
 });
 export type Reply = Decoded<typeof Reply>;
 

@@ -61,9 +61,12 @@ export class NodeLink {
   /** If a rescue under version 1 may have abandoned that block, it throws unless this node shows that none has. */
   async settle(block: Header, signal: AbortSignal): Promise<void> {
     if (!this.verifier.isInDoubt(block)) return;
-    const [claim] = await this.#exchange([{ kind: "headersAround", height: block.height }], { signal, onTaken() {} });
-    prove(claim?.anchor && claim.reply.kind === "value", "reply", "the reply does not answer the question");
-    this.verifier.settle(block, claim.reply.proof, claim.anchor);
+    await this.verifier.settle(block, async (height) => {
+      const [claim] = await this.#exchange([{ kind: "headersAround", height }], { signal, onTaken() {} });
+      if (claim?.reply.kind === "headers") return { following: claim.reply.headers };
+      prove(claim?.anchor && claim.reply.kind === "value", "reply", "the reply does not answer the question");
+      return { sealed: this.verifier.sealedIn(claim.reply.proof, claim.anchor) };
+    });
   }
 
   async #provedTime(signal: AbortSignal): Promise<bigint> {

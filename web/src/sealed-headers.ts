@@ -1,6 +1,6 @@
 /**
  * Version 1's certificates name only an epoch's number, so they hold for the blocks of an epoch that a rescue abandoned and began again.
- * The seats have since sealed the true ones (PROTOCOL.md, request 24).
+ * A true block is sealed, or its hash leads on to one that is, or to the end of its epoch (PROTOCOL.md, request 24).
  */
 import { Reach } from "./actions.ts";
 import { Header } from "./blocks.ts";
@@ -25,7 +25,8 @@ import {
 
 const CELL_BYTES = 4096;
 const MAX_REMEMBERED_HEADERS = 1 << 14;
-const MAX_AGE_MILLIS = 30_000n;
+/** A liar can make up headers without end. */
+const MAX_ANSWERS = 256;
 
 const Ranges = list(record({ gap: varint, length: varint }));
 const Span = record({ after: Reach, through: Reach, linesAfter: varint, linesThrough: varint, mark: fixed(8) });
@@ -63,44 +64,61 @@ export const SealedHeaders = record({
   stripes: list(list(record({ cells: bytes, path: Path }))),
 });
 
-const nameOf = (header: Header) => toHex(hash(Header.encode(header)));
+export type ShownHeaders = { sealed?: Header[]; following?: readonly Header[] };
 
 /** The blocks of such epochs that are no longer in doubt. */
 export class SettledHeaders {
-  readonly #sealed = new Set<string>();
-  /** The seats could not seal these heights. Their true blocks must not become unprovable by that. */
-  readonly #unsealed: { after: bigint; through: bigint }[] = [];
+  readonly #hashes = new Set<string>();
+
+  constructor(
+    private readonly hashOf: (header: Header) => Uint8Array,
+    private readonly endOf: (epoch: bigint) => Header | undefined,
+  ) {}
 
   has(header: Header): boolean {
-    const { height } = header;
-    return (
-      this.#sealed.has(nameOf(header)) ||
-      this.#unsealed.some(({ after, through }) => after < height && height <= through)
-    );
+    const [own, end] = [this.hashOf(header), this.endOf(header.epoch)];
+    return this.#hashes.has(toHex(own)) || (end !== undefined && equal(own, this.hashOf(end)));
   }
 
-  /** Takes the answer on that block's period, as of a verified block, and throws unless it ends the doubt. */
-  settle(block: Header, { summary, leaves: [leaf], body }: StateProof, asOf: Header, newestTime: bigint): void {
-    const shown = decode(SealedHeaders, body);
-    const periods = equal(stateRoot(summary), asOf.stateRoot) && summary.later?.[0];
-    prove(
-      leaf && periods && included(leaf.record, shown.period, periods.count, leaf.path, periods.root),
-      "path",
-      "the record is not in the signed state",
-    );
-    const { span, seal, failures } = decode(Period, leaf.record);
-    const [after, through] = [span.after.height, span.through.height];
-    if (shown.period === 0n && block.height <= after) {
-      this.#unsealed.push({ after: 0n, through: after });
-    } else if (seal) {
-      const outlines = new Reader(sectionIn(shown, seal.claim));
-      if (this.#sealed.size >= MAX_REMEMBERED_HEADERS) this.#sealed.clear();
-      for (let height = after; height < through; height++) this.#sealed.add(nameOf(Outline.read(outlines).header));
-    } else if (failures > 0n && newestTime - asOf.time <= MAX_AGE_MILLIS) {
-      this.#unsealed.push({ after, through });
+  async settle(block: Header, ask: (height: bigint) => Promise<ShownHeaders>): Promise<void> {
+    const chain = [block];
+    for (let last = block, answers = 1; !this.has(last); answers++) {
+      const { sealed = [], following = [] } = await ask(last.height);
+      this.#remember(sealed);
+      for (const next of following) {
+        if (this.has(last)) break;
+        prove(equal(next.previous, this.hashOf(last)), "roster", "the later blocks do not follow from its block");
+        if (chain.length < MAX_REMEMBERED_HEADERS / 2) chain.push(next);
+        last = next;
+      }
+      prove(
+        this.has(last) || (following.length > 0 && answers < MAX_ANSWERS),
+        "roster",
+        "its block is not among those that the nodes have sealed",
+      );
     }
-    prove(this.has(block), "roster", "its block is not among those that the nodes have sealed");
+    this.#remember(chain);
   }
+
+  #remember(headers: Header[]): void {
+    if (headers.length > 0 && this.#hashes.size >= MAX_REMEMBERED_HEADERS) this.#hashes.clear();
+    for (const header of headers) this.#hashes.add(toHex(this.hashOf(header)));
+  }
+}
+
+/** Opens the answer on a period, as of a verified block. */
+export function headersSealedIn({ summary, leaves: [leaf], body }: StateProof, asOf: Header): Header[] {
+  const shown = decode(SealedHeaders, body);
+  const periods = equal(stateRoot(summary), asOf.stateRoot) && summary.later?.[0];
+  prove(
+    leaf && periods && included(leaf.record, shown.period, periods.count, leaf.path, periods.root),
+    "path",
+    "the record is not in the signed state",
+  );
+  const { span, seal } = decode(Period, leaf.record);
+  if (!seal) return [];
+  const outlines = new Reader(sectionIn(shown, seal.claim));
+  return Array.from({ length: Number(span.through.height - span.after.height) }, () => Outline.read(outlines).header);
 }
 
 function sectionIn({ contents, stripes }: Decoded<typeof SealedHeaders>, sealed: Decoded<typeof Claim>): Uint8Array {

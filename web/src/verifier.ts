@@ -23,7 +23,7 @@ import { BlockKeys, hash, included, type Ordinates } from "./crypto.ts";
 import { opens } from "./opening.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
 import { type AnyEntry, isRestart, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
-import { SettledHeaders } from "./sealed-headers.ts";
+import { headersSealedIn, SettledHeaders, type ShownHeaders } from "./sealed-headers.ts";
 import { Unit } from "./unit.ts";
 import { prove, Unproved } from "./unproved.ts";
 import { concat, decode, equal, fromHex, Reader, toHex } from "./wire.ts";
@@ -59,7 +59,10 @@ export class Verifier {
   /** These two hold hashes, in hexadecimal. */
   readonly #trustedRestarts = new Set<string>();
   readonly #leftBranches = new Set<string>();
-  readonly #settled = new SettledHeaders();
+  readonly #settled = new SettledHeaders(
+    (header) => blockHash(this.network, header),
+    (epoch) => this.#endOf(Number(epoch)),
+  );
 
   constructor(readonly network: Uint8Array) {}
 
@@ -293,15 +296,19 @@ export class Verifier {
     );
   }
 
-  /** Takes a node's answer on the headers around that block, and throws if the doubt remains. */
-  settle(block: Header, proof: StateProof, { header, certificate }: Anchor): void {
+  /** It throws unless a node's answers on the headers around that block, and around later ones, end the doubt. */
+  settle(block: Header, ask: (height: bigint) => Promise<ShownHeaders>): Promise<void> {
+    return this.#settled.settle(block, ask);
+  }
+
+  sealedIn(proof: StateProof, { header, certificate }: Anchor): Header[] {
     prove(
       certificate && this.roster(header.epoch).version > 1n,
       "signers",
       "it vouches for one doubtful block with another",
     );
     this.checkHeader({ header, certificate });
-    this.#settled.settle(block, proof, header, this.#newestBlockTime);
+    return headersSealedIn(proof, header);
   }
 
   checkReceipt(action: Action, receipt: Receipt): void {

@@ -28,11 +28,20 @@ const actionsRoot = tree([concat(ruling, Outcome.encode(DONE))]).root;
 const restart = coops.header({ height: 5n, time: TIME, actionCount: 1n, actionsRoot, nextRoster: rosterHash(rescued) });
 const ofEpoch1 = (fields: Partial<Header>) =>
   coops.certify({ ...block.header, epoch: 1n, ...fields }, rescued, undefined, restart);
+const TRUE = ofEpoch1({ height: 6n, time: RESUMED, previous: blockHash(coops.network, restart) }).header;
+
+/** The rest of the epoch, if it had that block. */
+function following(block: Header): Header[] {
+  if (block.height === 20n) return [];
+  const nextRoster = block.height === 19n ? rosterHash(moved) : undefined;
+  const next = { ...block, height: block.height + 1n, previous: blockHash(coops.network, block), nextRoster };
+  return [next, ...following(next)];
+}
+
 const changes: EpochChange[] = [
   { last: coops.certify(restart), next: rescued },
-  { last: ofEpoch1({ height: 20n, time: RESUMED, nextRoster: rosterHash(moved) }), next: moved },
+  { last: ofEpoch1(following(TRUE).at(-1) as Header), next: moved },
 ];
-const TRUE = ofEpoch1({ height: 6n, time: RESUMED, previous: blockHash(coops.network, restart) }).header;
 const ABANDONED = { ...TRUE, eventsHash: hash() };
 const SPAN = {
   after: { height: 5n, pages: 0n },
@@ -59,7 +68,13 @@ const SEALED: Decoded<typeof Period> = {
   seal: { claim, epoch: 2n, height: 21n, holders: [], doubters: [] },
 };
 
-async function receiptIn(header: Header, shown = coded(TRUE), period = SEALED, patienceMillis = 0) {
+async function receiptIn(
+  header: Header,
+  shown = coded(TRUE),
+  period = SEALED,
+  patienceMillis = 0,
+  chains: Header[][] = [],
+) {
   const record = Period.encode(period);
   const summary = { ...coops.proof([]).summary, later: [{ count: 1n, root: tree([record]).root }] };
   const proof = { summary, leaves: [{ record, path: [] }], body: SealedHeaders.encode(shown) };
@@ -70,6 +85,7 @@ async function receiptIn(header: Header, shown = coded(TRUE), period = SEALED, p
   );
   const server = createServer(async (asked, response) => {
     const isOfHeaders = decode(TaggedRequest, concat(...(await asked.toArray()))).request.kind === "headersAround";
+    const headers = isOfHeaders && chains.shift();
     const epochs: Frame[] = [
       { kind: "genesis", genesis: coops.genesis },
       ...changes.map((change) => ({ kind: "nextEpoch" as const, edit: editOf(coops.roster, change) })),
@@ -77,7 +93,15 @@ async function receiptIn(header: Header, shown = coded(TRUE), period = SEALED, p
     const frames: Frame[] = [
       ...(asked.url?.includes("rosters=0") ? epochs : []),
       { kind: "at", anchor: isOfHeaders ? coops.certify(now, moved, undefined, undefined, id) : ofEpoch1(header) },
-      { kind: "reply", tag: 0n, reply: isOfHeaders ? { kind: "value", proof } : { kind: "receipt", inclusion } },
+      {
+        kind: "reply",
+        tag: 0n,
+        reply: headers
+          ? { kind: "headers", headers }
+          : isOfHeaders
+            ? { kind: "value", proof }
+            : { kind: "receipt", inclusion },
+      },
     ];
     response.end(concat(...frames.map(Frame.encode)));
   })
@@ -105,8 +129,16 @@ test("nor beside headers that were not sealed", async () => {
 
 test("nor with a state from before the seal", () => isRefused(receiptIn(ABANDONED, undefined, UNSEALED), /not among/));
 
+const FAILED = { ...UNSEALED, failures: 1n };
+
+test("nor if the seats have failed to seal its period", async () => {
+  await isRefused(receiptIn(ABANDONED, undefined, FAILED), /not among/);
+  await isRefused(receiptIn(ABANDONED, undefined, FAILED, 0, [following(TRUE)]), /do not follow/);
+  await isRefused(receiptIn(ABANDONED, undefined, FAILED, 0, [following(ABANDONED)]), /not among/);
+});
+
 test("a true one is, also if the seats have failed to seal it", async () => {
-  for (const period of [SEALED, { ...UNSEALED, failures: 1n }]) {
-    assert.equal((await receiptIn(TRUE, undefined, period, 30_000)).block.header.time, RESUMED);
-  }
+  assert.equal((await receiptIn(TRUE, undefined, SEALED, 30_000)).block.header.time, RESUMED);
+  const chains = [following(TRUE).slice(0, 4), following(TRUE).slice(4)];
+  assert.equal((await receiptIn(TRUE, undefined, FAILED, 30_000, chains)).block.header.time, RESUMED);
 });

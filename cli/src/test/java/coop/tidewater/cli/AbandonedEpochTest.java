@@ -17,6 +17,7 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.api.FrameWriter;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -49,6 +50,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,8 @@ class AbandonedEpochTest {
     private static final int BLOCKS = 15;
     private static final Period.Span SPAN = new Period.Span(new Reach(10, 0), new Reach(10 + BLOCKS, 0), 0, 0, 0);
 
+    private static final SealedHeaders NO_HEADERS = new SealedHeaders(0, new byte[0], List.of());
+
     /** In each block. They make the headers take several stripes. */
     private static final int BUNDLES = 500;
 
@@ -76,13 +82,18 @@ class AbandonedEpochTest {
     private final Period sealed;
 
     AbandonedEpochTest() {
-        restart = endEpoch(10, 100, Ruling.restart(10).id(), Version.FIRST);
-        endEpoch(20, 2_000, Hash.ZERO, Version.FIRST);
-        endEpoch(30, 3_000, Hash.ZERO, Version.SECOND);
-        endEpoch(40, 4_000, Hash.ZERO, Version.THIRD);
-        trueBlocks = LongStream.rangeClosed(11, 10 + BLOCKS)
-                .mapToObj(height ->
-                        height <= 20 ? block(1, height, RESUMED_MILLIS, restart) : block(2, height, 2_000, Hash.ZERO))
+        restart = endEpoch(10, 100, Hash.ZERO, Ruling.restart(10).id(), Version.FIRST);
+        List<BlockHeader> ofEpoch1 =
+                withFollowers(block(1, 11, RESUMED_MILLIS, restart).header(), 19);
+        Hash end = endEpoch(20, 2_000, ofEpoch1.getLast().hash(genesis.hash()), Hash.ZERO, Version.FIRST);
+        endEpoch(30, 3_000, Hash.ZERO, Hash.ZERO, Version.SECOND);
+        endEpoch(40, 4_000, Hash.ZERO, Hash.ZERO, Version.THIRD);
+        trueBlocks = Stream.of(
+                        ofEpoch1,
+                        List.of(lineage.endOf(1).orElseThrow().lastBlock().header()),
+                        withFollowers(block(2, 21, 2_000, end).header(), 10 + BLOCKS))
+                .flatMap(List::stream)
+                .map(this::certified)
                 .toList();
         var claim = new Hold.Claim(Hash.of(coded(trueBlocks).contents()), 7, 0, Ranges.NONE, false);
         sealed = new Period(SPAN).with(new Period.Seal(claim, 4, 45, Ranges.NONE, Ranges.NONE));
@@ -121,7 +132,7 @@ class AbandonedEpochTest {
 
     @Test
     void norWithAStateFromBeforeTheSeal() {
-        assertIsRefused(block(1, 15, 200, Hash.ZERO), new Period(SPAN), SealedHeaders.none(0));
+        assertIsRefused(block(1, 15, 200, Hash.ZERO), new Period(SPAN), NO_HEADERS);
     }
 
     @Test
@@ -135,16 +146,81 @@ class AbandonedEpochTest {
     void alsoIfTheSeatsHaveFailedToSealThemOrAVoteHadLetThemGo() {
         CertifiedHeader shown = trueBlocks.getFirst();
 
-        assertThat(List.of(new Period(SPAN).givenUp(), new Period(Period.Span.at(SPAN.through()))))
-                .allMatch(period -> receiptFrom(shown, period, SealedHeaders.none(0))
-                        .block()
-                        .equals(shown));
+        assertThat(receiptFrom(shown, this::twoAfter).block()).isEqualTo(shown);
     }
 
     @Test
-    @ExpectedToFail(value = "known-6: nothing links it to the chain any more", withExceptions = AssertionError.class)
+    void theirHashesMayLeadToASealedPeriodToo() {
+        CertifiedHeader shown = trueBlocks.get(10);
+        List<CertifiedHeader> later = withFollowers(trueBlocks.get(12).header(), 22 + BLOCKS).stream()
+                .map(this::certified)
+                .toList();
+        var claim = new Hold.Claim(Hash.of(coded(later).contents()), 7, 0, Ranges.NONE, false);
+        Response ofLater =
+                answerOn(new Period(SPAN).with(new Period.Seal(claim, 4, 45, Ranges.NONE, Ranges.NONE)), coded(later));
+
+        assertThat(receiptFrom(shown, height -> height < 23 ? twoAfter(height) : ofLater)
+                        .block())
+                .isEqualTo(shown);
+    }
+
+    @Test
     void butNoAbandonedOneIsThen() {
-        assertIsRefused(block(1, 15, 200, Hash.ZERO), new Period(SPAN).givenUp(), SealedHeaders.none(0));
+        CertifiedHeader abandoned = block(1, 15, 200, Hash.ZERO);
+
+        assertIsRefused(abandoned, new Period(SPAN).givenUp(), NO_HEADERS);
+        assertIsRefused(abandoned, new Period(Period.Span.at(SPAN.through())), NO_HEADERS);
+        assertIsRefused(abandoned, this::twoAfter);
+        assertIsRefused(abandoned, _ -> new Response.Headers(List.of()));
+    }
+
+    @Test
+    void norWithFollowersThatAreMadeUp() {
+        CertifiedHeader abandoned = block(1, 19, 200, Hash.ZERO);
+        BlockHeader trueEnd = trueBlocks.get(9).header();
+        CertifiedHeader end =
+                block(1, 20, 2_000, abandoned.header().hash(genesis.hash()), Hash.ZERO, trueEnd.nextRoster());
+        List<BlockHeader> endless = withFollowers(abandoned.header(), 2_000);
+        var asked = new AtomicInteger();
+
+        assertIsRefused(abandoned, _ -> new Response.Headers(List.of(end.header())));
+        assertIsRefused(abandoned, _ -> new Response.Headers(List.of(endless.get(asked.incrementAndGet()))));
+        assertThat(asked).hasValue(256);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "known-6: nothing links it to the chain any more",
+            withExceptions = CompletionException.class)
+    void aTrueOneIsBelievedThoughALaterBlockWasLostUnsealed() {
+        CertifiedHeader shown = trueBlocks.getFirst();
+        var lost = new Problem(Problem.Code.ARCHIVED, "it lacks block 14");
+
+        assertThat(receiptFrom(shown, height -> height < 13 ? twoAfter(height) : lost)
+                        .block())
+                .isEqualTo(shown);
+    }
+
+    private Response twoAfter(long height) {
+        return new Response.Headers(trueBlocks.stream()
+                .map(CertifiedHeader::header)
+                .filter(header -> header.height() > height)
+                .limit(2)
+                .toList());
+    }
+
+    private List<BlockHeader> withFollowers(BlockHeader first, long lastHeight) {
+        return Stream.iterate(
+                        first,
+                        header -> header.height() <= lastHeight,
+                        before -> header(
+                                before.epoch(),
+                                before.height() + 1,
+                                before.timeMillis(),
+                                before.hash(genesis.hash()),
+                                PAYMENT,
+                                Optional.empty()))
+                .toList();
     }
 
     private static SealedHeaders coded(List<CertifiedHeader> blocks) {
@@ -177,10 +253,18 @@ class AbandonedEpochTest {
     }
 
     private void assertIsRefused(CertifiedHeader shown, Period period, SealedHeaders headers) {
-        assertThatThrownBy(() -> receiptFrom(shown, period, headers)).hasCauseInstanceOf(LedgerException.class);
+        assertIsRefused(shown, _ -> answerOn(period, headers));
+    }
+
+    private void assertIsRefused(CertifiedHeader shown, LongFunction<Response> around) {
+        assertThatThrownBy(() -> receiptFrom(shown, around)).hasCauseInstanceOf(LedgerException.class);
     }
 
     private Receipt receiptFrom(CertifiedHeader shown, Period period, SealedHeaders headers) {
+        return receiptFrom(shown, _ -> answerOn(period, headers));
+    }
+
+    private Receipt receiptFrom(CertifiedHeader shown, LongFunction<Response> around) {
         var writer = new FrameWriter(
                 genesis,
                 epoch -> EpochEdit.of(
@@ -190,9 +274,9 @@ class AbandonedEpochTest {
         var receipt = new Receipt(new Inclusion(PAYMENT, shown.header().position(), Outcome.DONE, List.of()), shown);
         try (var node = new FalseNode(asked -> {
                     var frames = new Encoder();
-                    Response answer = asked.request() instanceof Request.FetchReceipt
-                            ? new Response.Receipted(receipt)
-                            : answerOn(period, headers);
+                    Response answer = asked.request() instanceof Request.HeadersAround(long height)
+                            ? around.apply(height)
+                            : new Response.Receipted(receipt);
                     writer.write(asked.tag(), answer, frames);
                     return frames.toBytes();
                 });
@@ -206,10 +290,10 @@ class AbandonedEpochTest {
         }
     }
 
-    private Hash endEpoch(long height, long millis, Hash action, int nextVersion) {
+    private Hash endEpoch(long height, long millis, Hash previous, Hash action, int nextVersion) {
         long epoch = lineage.id().number();
         var next = new Roster(epoch + 1, nextVersion, SEATS);
-        CertifiedHeader end = block(epoch, height, millis, Hash.ZERO, action, Optional.of(next.hash()));
+        CertifiedHeader end = block(epoch, height, millis, previous, action, Optional.of(next.hash()));
         lineage = lineage.then(List.of(new EpochChange(end, next)));
         return end.header().hash(genesis.hash());
     }
@@ -220,10 +304,14 @@ class AbandonedEpochTest {
 
     private CertifiedHeader block(
             long epoch, long height, long millis, Hash previous, Hash action, Optional<Hash> next) {
+        return certified(header(epoch, height, millis, previous, action, next));
+    }
+
+    private static BlockHeader header(
+            long epoch, long height, long millis, Hash previous, Hash action, Optional<Hash> next) {
         Hash none = Hash.ZERO;
-        var header = new BlockHeader(
+        return new BlockHeader(
                 height, epoch, 0, height, 1, millis, previous, Outcome.DONE.leafHash(action), none, none, none, next);
-        return certified(header);
     }
 
     private CertifiedHeader certified(BlockHeader header) {

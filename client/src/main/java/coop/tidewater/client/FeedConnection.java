@@ -134,8 +134,7 @@ final class FeedConnection implements AutoCloseable {
         BlockHeader header = block.header();
         if (verifier.isInDoubt(header)) {
             try {
-                node.ask(new Request.HeadersAround(header.height()), answer -> verifier.settle(header, answer))
-                        .join();
+                node.settle(header).join();
             } catch (CompletionException e) {
                 throw e.getCause() instanceof LedgerException failure ? failure : e;
             }

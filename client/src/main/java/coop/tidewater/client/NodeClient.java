@@ -191,10 +191,16 @@ public final class NodeClient implements AutoCloseable {
         return true;
     }
 
-    private CompletableFuture<BlockHeader> settle(BlockHeader block) {
+    /** It fails unless this node shows that no rescue under version 1 has abandoned that block. */
+    CompletableFuture<Boolean> settle(BlockHeader block) {
         return verifier.isInDoubt(block)
-                ? ask(new Request.HeadersAround(block.height()), answer -> verifier.settle(block, answer))
-                : CompletableFuture.completedFuture(block);
+                ? settle(new Version1Rescues.Doubt(block))
+                : CompletableFuture.completedFuture(true);
+    }
+
+    private CompletableFuture<Boolean> settle(Version1Rescues.Doubt doubt) {
+        return ask(new Request.HeadersAround(doubt.toAskAbout().height()), answer -> verifier.settle(doubt, answer))
+                .thenCompose(left -> left.map(this::settle).orElseGet(() -> CompletableFuture.completedFuture(true)));
     }
 
     private boolean triesAnotherPass(Call<?> call, Problem problem) {

@@ -225,10 +225,9 @@ public final class Verifier {
         return held != null && oldRescues.isInDoubt(block, held.lineage);
     }
 
-    /** Takes the answer to {@link Request.HeadersAround} that block, and gives it back unless the doubt remains. */
-    BlockHeader settle(BlockHeader block, Response response) {
-        oldRescues.settle(block, response, lineage().orElseThrow(), newestBlockMillis.get());
-        return block;
+    /** Takes the answer to {@link Request.HeadersAround}, and gives the doubt that is left. */
+    Optional<Version1Rescues.Doubt> settle(Version1Rescues.Doubt doubt, Response response) {
+        return oldRescues.settle(doubt, response, lineage().orElseThrow());
     }
 
     /** Whether the known end of its epoch shuts that block out, even if it was believed before. */

@@ -3,7 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.history.Period;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Lineage;
@@ -11,58 +11,87 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.wire.Decoder;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.TreeMap;
 
 /**
  * Version 1's certificates name only an epoch's number, so they hold for the blocks of an epoch that a rescue abandoned and began again.
- * The seats have since sealed the true ones. It is thread-safe.
+ * A true block is sealed, or its hash leads on to one that is, or to the end of its epoch. It is thread-safe.
  */
 final class Version1Rescues {
     private static final int MAX_REMEMBERED_HEADERS = 1 << 14;
 
-    private final SequencedSet<BlockHeader> sealed = new LinkedHashSet<>();
+    /** A liar can make up headers without end. */
+    private static final int MAX_ANSWERS = 256;
 
-    /** By the first height of each span that the seats could not seal, its last. Their true blocks must not become unprovable by that. */
-    private final NavigableMap<Long, Long> unsealed = new TreeMap<>();
+    /** Those blocks are true if the one to ask about is, which descends from them. */
+    record Doubt(List<BlockHeader> blocks, BlockHeader toAskAbout, int answers) {
+        Doubt(BlockHeader block) {
+            this(List.of(block), block, 0);
+        }
+    }
 
-    /** Whether a node must show that block's period before it is believed. Nodes do since version 3. */
+    private final SequencedSet<BlockHeader> settled = new LinkedHashSet<>();
+
+    /** Whether a node must show that block to be true before it is believed. Nodes do since version 3. */
     boolean isInDoubt(BlockHeader block, Lineage lineage) {
-        return lineage.isAmbiguous(block) && lineage.newest().roster().version() >= Version.THIRD && !isSettled(block);
+        return lineage.isAmbiguous(block)
+                && lineage.newest().roster().version() >= Version.THIRD
+                && !isTrue(block, lineage);
     }
 
-    private synchronized boolean isSettled(BlockHeader block) {
-        Map.Entry<Long, Long> span = unsealed.floorEntry(block.height());
-        return sealed.contains(block) || (span != null && block.height() <= span.getValue());
+    private synchronized boolean isTrue(BlockHeader block, Lineage lineage) {
+        return settled.contains(block)
+                || lineage.endOf(block.epoch())
+                        .filter(end -> end.lastBlock().header().equals(block))
+                        .isPresent();
     }
 
-    /**
-     * Takes the answer on that block's period, whose own block is verified, and throws unless it ends the doubt.
-     *
-     * @param newestMillis the time of the newest block that is known
-     */
-    synchronized void settle(BlockHeader block, Response response, Lineage lineage, long newestMillis) {
-        Answer answer = Checks.expect(Response.Value.class, response).answer();
+    /** Takes a node's answer, whose own block is verified, and gives the doubt that is left. It throws if that leads no further. */
+    synchronized Optional<Doubt> settle(Doubt doubt, Response response, Lineage lineage) {
+        var blocks = new ArrayList<>(doubt.blocks);
+        BlockHeader last = doubt.toAskAbout;
+        if (response instanceof Response.Headers(List<BlockHeader> following)) {
+            for (Iterator<BlockHeader> rest = following.iterator(); rest.hasNext() && !isTrue(last, lineage); ) {
+                Hash previous = last.hash(lineage.genesis().hash());
+                last = rest.next();
+                UnprovedException.check(
+                        last.previous().equals(previous), "the later blocks do not follow from its block");
+                if (blocks.size() < MAX_REMEMBERED_HEADERS / 2) {
+                    blocks.add(last);
+                }
+            }
+        } else {
+            remember(sealedIn(Checks.expect(Response.Value.class, response).answer(), lineage));
+        }
+        if (isTrue(last, lineage)) {
+            remember(blocks);
+            return Optional.empty();
+        }
+        UnprovedException.check(
+                !last.equals(doubt.toAskAbout) && doubt.answers + 1 < MAX_ANSWERS,
+                "its block is not among those that the seats have sealed");
+        return Optional.of(new Doubt(blocks, last, doubt.answers + 1));
+    }
+
+    private static List<BlockHeader> sealedIn(Answer answer, Lineage lineage) {
         BlockHeader asOf = answer.anchor().header();
         UnprovedException.check(!lineage.isAmbiguous(asOf), "it vouches for one doubtful block with another");
         SealedHeaders shown = Decoder.whole(answer.proof().body(), SealedHeaders::decode);
-        Period period = new Query.OfPeriod(shown.period())
+        return shown.open(new Query.OfPeriod(shown.period())
                 .open(new StateProof(answer.proof().summary(), answer.proof().leaves(), new byte[0]), asOf)
-                .orElseThrow(() -> new UnprovedException("there is no such period"));
-        long after = period.span().after().height();
-        if (shown.period() == 0 && block.height() <= after) {
-            unsealed.put(0L, after);
-        } else if (period.seal().isPresent()) {
-            shown.open(period).forEach(sealed::addLast);
-            while (sealed.size() > MAX_REMEMBERED_HEADERS) {
-                sealed.removeFirst();
-            }
-        } else if (period.failures() > 0 && newestMillis - asOf.timeMillis() <= LedgerClock.MAX_AGE.toMillis()) {
-            unsealed.merge(after + 1, period.span().through().height(), Math::max);
+                .filter(period -> period.seal().isPresent())
+                .orElseThrow(() -> new UnprovedException("that period is not sealed")));
+    }
+
+    private void remember(List<BlockHeader> blocks) {
+        blocks.forEach(settled::addLast);
+        while (settled.size() > MAX_REMEMBERED_HEADERS) {
+            settled.removeFirst();
         }
-        UnprovedException.check(isSettled(block), "its block is not among those that the seats have sealed");
     }
 }

@@ -22,7 +22,7 @@ public interface ArchiveSource {
      */
     <T> T fromAny(String what, Function<HistoryCopy, T> readAndVerify);
 
-    /** Those of the period with that block, which only the seats have. There are none if they could not seal it. */
+    /** Those of the period with that block, which only the seats have. */
     default SealedHeaders headersAround(long height) {
         throw new ArchivedException("only the seats hold the headers around block " + height);
     }

@@ -111,17 +111,7 @@ public final class SealedHistory implements HistoryCopy {
     }
 
     private SealedHeaders sealedHeadersAround(long height) {
-        Periods periods = periods();
-        if (periods.sealing().periods() > 0
-                && height <= periods.get(0).span().after().height()) {
-            return SealedHeaders.none(0);
-        }
-        long number = periods.withBlock(height).orElseThrow(() -> new ArchivedException("it is not sealed"));
-        Period record = periods.get(number);
-        if (record.seal().isEmpty() && record.failures() > 0) {
-            return SealedHeaders.none(number);
-        }
-        Opened period = open(OptionalLong.of(number));
+        Opened period = open(periods().withBlock(height));
         var all = new BlockBundles.Extent(
                 0,
                 Math.toIntExact(period.contents.section(Section.Kind.OUTLINES).bytes()));

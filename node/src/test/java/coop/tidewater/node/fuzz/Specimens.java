@@ -237,6 +237,7 @@ final class Specimens {
                                         .orElseThrow()),
                         new Response.Closed(LEDGER.read(QUERIES.getFirst())),
                         new Response.Blocks(blocks()),
+                        new Response.Headers(List.of(LEDGER.certified().header())),
                         new Response.StateHash(Hash.ZERO),
                         new Response.Status(NETWORK, status, 0, 1, 2, 3),
                         new Problem(Problem.Code.BEHIND, "detail")));

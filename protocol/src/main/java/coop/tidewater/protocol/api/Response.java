@@ -5,6 +5,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
@@ -23,7 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's answer to one {@link Request}. */
 public sealed interface Response
-        permits Response.Proved, Response.StateHash, Response.Blocks, Response.Lines, Response.Status, Problem {
+        permits Response.Proved,
+                Response.StateHash,
+                Response.Blocks,
+                Response.Headers,
+                Response.Lines,
+                Response.Status,
+                Problem {
     void encode(Encoder out);
 
     /** @param anchor the block that the stream last named */
@@ -40,6 +47,7 @@ public sealed interface Response
             case 20 -> new Lines(LinePage.decode(in));
             case 21 -> Entry.decode(in, certified(named(anchor)));
             case 22 -> new Earlier(named(anchor));
+            case 23 -> new Headers(in.list(Headers.MAX_COUNT, BlockHeader::decode));
             default -> throw new MalformedException("there is no response of kind " + kind);
         };
     }
@@ -117,6 +125,16 @@ public sealed interface Response
         @Override
         public void encode(Encoder out) {
             receipt.inclusion().encode(out.octet(21).bytes(transaction.bytes()));
+        }
+    }
+
+    /** Those that follow a block. Each names the hash of the one before, so they need no certificates. */
+    record Headers(List<BlockHeader> headers) implements Response {
+        public static final int MAX_COUNT = 1024;
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(23).list(headers, BlockHeader::encode);
         }
     }
 

@@ -44,11 +44,6 @@ public record SealedHeaders(long period, byte[] contents, List<List<DataShard>> 
         }
     }
 
-    /** For a period that has no seal. */
-    public static SealedHeaders none(long period) {
-        return new SealedHeaders(period, new byte[0], List.of());
-    }
-
     /** It throws unless that record, which must have a seal, vouches for each. */
     public List<BlockHeader> open(Period record) {
         Hold.Claim sealed = record.seal().orElseThrow().claim();

@@ -57,6 +57,7 @@ public final class Json {
                 object().put("position", ((Request.StateHashAt) request).position())
                         .put("stateHash", hash.toString());
             case Response.Blocks(List<Block> blocks) -> object().set("blocks", array(blocks, Json::of));
+            case Response.Headers headers -> object().put("proof", hex(headers::encode));
             case Response.Lines(LinePage page) -> JsonRecords.of(page);
             case Response.Earlier(Anchor block) ->
                 object().put("earlierThan", time(block.header().timeMillis()));

@@ -14,6 +14,7 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Period;
@@ -31,6 +32,7 @@ import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -68,14 +70,52 @@ public final class Lookups {
     }
 
     private Response headersAround(long height) {
+        try {
+            return sealedHeadersAround(height);
+        } catch (ArchivedException unsealed) {
+            if (archives.equals(ArchiveSource.NONE)) {
+                throw unsealed;
+            }
+            return headersAfter(height);
+        }
+    }
+
+    /** It ends early at a block that cannot be had, which the client may not need. */
+    private Response headersAfter(long height) {
+        BooleanSupplier hasTime = within(Limits.HEADERS_TIME);
+        var headers = new ArrayList<BlockHeader>();
+        try {
+            do {
+                long next = height + 1 + headers.size();
+                List<Block> blocks = ledger.blocks(next, Limits.BLOCKS_ANSWER_BYTES, archives);
+                if (blocks.isEmpty()) {
+                    throw new ArchivedException("it lacks block " + next);
+                }
+                blocks.stream()
+                        .limit(Response.Headers.MAX_COUNT - headers.size())
+                        .map(Block::header)
+                        .forEach(headers::add);
+            } while (headers.size() < Response.Headers.MAX_COUNT
+                    && headers.stream().noneMatch(BlockHeader::endsEpoch)
+                    && hasTime.getAsBoolean());
+        } catch (ArchivedException lacking) {
+            if (headers.isEmpty()) {
+                throw lacking;
+            }
+        }
+        long epoch = headers.getFirst().epoch();
+        return new Response.Headers(
+                headers.stream().takeWhile(header -> header.epoch() == epoch).toList());
+    }
+
+    private Response sealedHeadersAround(long height) {
         SealedHeaders headers = archives.headersAround(height);
         var query = new Query.OfPeriod(headers.period());
         Answer record = ledger.read(query);
         Period period = record.open(query).orElseThrow();
-        if (height > period.span().after().height()
-                && period.seal()
-                        .filter(seal -> !seal.digest().equals(Hash.of(headers.contents())))
-                        .isPresent()) {
+        if (period.seal()
+                .filter(seal -> seal.digest().equals(Hash.of(headers.contents())))
+                .isEmpty()) {
             throw new ArchivedException("the seats have just sealed block " + height + " anew");
         }
         var proof = new StateProof(record.proof().summary(), record.proof().leaves(), headers.bytes());

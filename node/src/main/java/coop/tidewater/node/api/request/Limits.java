@@ -32,6 +32,9 @@ public final class Limits {
 
     public static final Duration PAGE_OF_LINES_TIME = Duration.ofMillis(250);
 
+    /** For reading the blocks whose headers go into one answer. */
+    public static final Duration HEADERS_TIME = Duration.ofMillis(250);
+
     /** For an action by its number: among this node's lines, and again in an archive's. */
     public static final Duration NUMBER_SEARCH_TIME = Duration.ofSeconds(1);
 
