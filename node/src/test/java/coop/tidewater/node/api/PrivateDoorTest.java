@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,11 +29,13 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Problem.Code;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Submission;
 import java.io.ByteArrayOutputStream;
@@ -48,6 +51,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -371,9 +375,34 @@ class PrivateDoorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-71-thefts: without TLS a pass travels in the clear (k-82)",
-            withExceptions = AssertionError.class)
+    void aStreamThatWasOverheardAndIsPlayedAgainOpensNothing() throws Exception {
+        try (var tap = new Wiretap()) {
+            Endpoint tapped = Endpoint.plain(tap.address());
+            var behind = node.alsoServe(new Privacy(false, Set.of(), List.of(tapped.authority())))
+                    .address();
+            tap.passOnTo(behind);
+            NodeClient ann = transport.connect(tapped, new Verifier(node.network), new ReadingKeys().add(ANN, KEY));
+            assertThat(ann.read(new Query.OfAccount(ANN), 0).join().value()).isPresent();
+            Request.Tagged overheard = tap.requests().getLast();
+            var again = new Encoder();
+            overheard.encode(again);
+
+            try (RawClient stream = RawClient.from(0, 0, behind).openStream();
+                    RawClient plain = RawClient.from(0, 0, behind)) {
+                plain.send("GET /v1/accounts/0 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer "
+                        + overheard.pass().orElseThrow().token() + "\r\n\r\n");
+                stream.send(RawClient.frame(0x82, new String(again.toBytes(), ISO_8859_1)));
+
+                assertThat(plain.status()).isEqualTo(401);
+                assertThat(new Scanner(stream.socket().getInputStream(), ISO_8859_1)
+                                .findWithinHorizon("for another stream", 0))
+                        .isNotNull();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-82: a pass over plain HTTP names no stream", withExceptions = AssertionError.class)
     void aPassThatWasOverheardOpensNothingFromElsewhere() throws IOException {
         Pass overheard = passOf(ANN, KEY);
         statusOf("accounts/0", Optional.of(overheard));

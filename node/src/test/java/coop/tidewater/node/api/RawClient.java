@@ -48,7 +48,15 @@ public record RawClient(Socket socket) implements AutoCloseable {
         int length = payload.length();
         ByteBuffer head = length < 126
                 ? ByteBuffer.allocate(6).put((byte) firstByte).put((byte) (0x80 | length))
-                : ByteBuffer.allocate(14).put((byte) firstByte).put((byte) 0xff).putLong(length);
+                : length <= 0xffff
+                        ? ByteBuffer.allocate(8)
+                                .put((byte) firstByte)
+                                .put((byte) 0xfe)
+                                .putShort((short) length)
+                        : ByteBuffer.allocate(14)
+                                .put((byte) firstByte)
+                                .put((byte) 0xff)
+                                .putLong(length);
         return new String(head.array(), ISO_8859_1) + payload;
     }
 

@@ -4,6 +4,7 @@ import coop.tidewater.client.Endpoint;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
@@ -11,8 +12,17 @@ import java.util.function.Predicate;
  *
  * @param at this end of its connection
  * @param isProxied whether a proxy says that it has passed it on
+ * @param stream the id of its WebSocket
  */
-public record Entrance(InetSocketAddress at, boolean isProxied) {
+public record Entrance(InetSocketAddress at, boolean isProxied, OptionalLong stream) {
+    public Entrance(InetSocketAddress at, boolean isProxied) {
+        this(at, isProxied, OptionalLong.empty());
+    }
+
+    public Entrance onStream(long id) {
+        return new Entrance(at, isProxied, OptionalLong.of(id));
+    }
+
     public static Entrance of(InetSocketAddress at, Predicate<String> hasHeader) {
         return new Entrance(at, hasHeader.test("x-forwarded-for") || hasHeader.test("forwarded"));
     }

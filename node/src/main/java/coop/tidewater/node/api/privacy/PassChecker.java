@@ -29,8 +29,12 @@ final class PassChecker {
     }
 
     Optional<String> fault(Pass pass, Entrance entrance) {
-        if (!addresses.include(pass.address(), entrance)) {
-            return Optional.of("the pass is for " + pass.address()
+        String dialled = pass.dialled(entrance.stream()).orElse(null);
+        if (dialled == null) {
+            return Optional.of("the pass is for another stream");
+        }
+        if (!addresses.include(dialled, entrance)) {
+            return Optional.of("the pass is for " + dialled
                     + ". If that is this node, its operator must add it to public-addresses in node.conf");
         }
         Hash id = Hash.of(pass.bytes());
