@@ -178,6 +178,7 @@ public final class PendingActions {
                             .caller()
                             .broughtAction(entry.incoming.coop(), signers.add(entry.action.signer()));
                 }
+                debts.placed(entry.action);
                 settle(entry);
                 var receipt = new Response.Receipted(receipts.receipt(index));
                 entry.waiters.forEach(ticket -> answers.add(() -> ticket.answer(receipt)));
@@ -247,7 +248,7 @@ public final class PendingActions {
         entry.waiters.removeIf(waiter -> waiter.caller().isClosed());
         if (ledger.standing(entry.action) == Standing.OPEN) {
             ledger.passesOver(entry.action).ifPresent(over -> {
-                debts.wasted(entry.action);
+                debts.wasted(entry.action, nowNanos);
                 settle(entry, Problem.passedOver(over));
             });
         } else if (!entry.seemedClosed && ledger.certified().header().height() > receiptedHeight) {
@@ -255,7 +256,7 @@ public final class PendingActions {
             entry.seemedClosed = true;
             entry.reviewNanos = nowNanos;
         } else {
-            debts.wasted(entry.action);
+            debts.wasted(entry.action, nowNanos);
             settle(entry);
             entry.waiters.forEach(Ticket::readAgain);
         }
