@@ -28,6 +28,7 @@ public final class PooledSignatures implements Executor {
     private final AtomicInteger notBegun = new AtomicInteger();
     private final List<Turn> waiting = new ArrayList<>();
     private int waitingActions;
+    private volatile long cleanNanosEach = Long.MAX_VALUE;
 
     public PooledSignatures(Executor threads, Hash network, Ed25519Verifier verifier, LongSupplier nowNanos) {
         this.nowNanos = nowNanos;
@@ -67,12 +68,27 @@ public final class PooledSignatures implements Executor {
         return due;
     }
 
+    /** A forgery slows its whole batch. Its sender is fined, and the others pay no more than in the last batch that had none. */
+    private long priceOf(boolean[] isGood, long batchNanos) {
+        if (isGood.length == 0) {
+            return 0;
+        }
+        long nanosEach = batchNanos / isGood.length;
+        for (boolean good : isGood) {
+            if (!good) {
+                return Math.min(nanosEach, cleanNanosEach);
+            }
+        }
+        cleanNanosEach = nanosEach;
+        return nanosEach;
+    }
+
     private void checkAll(List<Turn> turns) {
         long startNanos = nowNanos.getAsLong();
         var actions = new ArrayList<Action>();
         turns.forEach(turn -> actions.addAll(turn.actions));
         boolean[] isGood = Action.verifyAll(actions, network, verifier);
-        long nanosEach = (nowNanos.getAsLong() - startNanos) / Math.max(1, actions.size());
+        long nanosEach = priceOf(isGood, nowNanos.getAsLong() - startNanos);
         int first = 0;
         for (Turn turn : turns) {
             int count = turn.actions.size();

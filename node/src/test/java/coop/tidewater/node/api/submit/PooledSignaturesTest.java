@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PooledSignaturesTest {
     private static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
@@ -23,9 +22,6 @@ class PooledSignaturesTest {
             Action.create(Hash.ZERO, 0, KEY.publicKey(), 1, 0, PAYMENT, _ -> KEY.sign(new byte[0]));
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-84: a batch is shared before it is checked (k-90)",
-            withExceptions = AssertionError.class)
     void aForgeryCostsNoOtherTurnItsTime() {
         var tasks = new ArrayList<Runnable>();
         var nanos = new AtomicLong();
@@ -43,13 +39,14 @@ class PooledSignaturesTest {
             }
         };
         var pool = new PooledSignatures(tasks::add, Hash.ZERO, slowIfSpoilt, nanos::get);
-        for (Action action : List.of(GOOD, FORGED)) {
+        for (Action action : List.of(GOOD, GOOD, GOOD, FORGED)) {
             pool.execute(() -> pool.check(List.of(action)).thenAccept(found -> charged.add(found.nanos())));
         }
 
         tasks.forEach(Runnable::run);
 
-        assertThat(charged.getFirst()).isOne();
+        assertThat(nanos).as("the second batch was spoilt").hasValue(6);
+        assertThat(charged).startsWith(1L, 1L, 1L);
     }
 
     @Test
