@@ -7,13 +7,17 @@ import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.block.BlockHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +33,8 @@ record RoundActions(List<Action> all, BitSet deferred) {
         events.forEach(event -> actions.addAll(event.actions()));
         state.prefetchAccounts(signersInSpaces(actions));
         var rationed = RoundTouches.of(events, touches, last.height() + 1, timeMillis - last.timeMillis());
-        List<Touches.Touch> allowed = state.pages().areAllInMemory() ? List.of() : rationed.allowed();
+        List<Touches.Touch> allowed =
+                state.pages().areAllInMemory() ? List.of() : rationed.allowed(worthFetchingFor(state::standing));
         if (allowed.size() > MANY_TOUCHES) {
             byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
@@ -82,7 +87,7 @@ record RoundActions(List<Action> all, BitSet deferred) {
         return IntStream.range(0, all.size()).filter(place -> !deferred.get(place));
     }
 
-    /** Any thread may call it. It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
+    /** Any thread may call it. */
     static Optional<Runnable> prefetchOf(CheckedEvent event, State state) {
         if (state.pages().areAllInMemory()) {
             return Optional.empty();
@@ -92,10 +97,34 @@ record RoundActions(List<Action> all, BitSet deferred) {
                 state::certifiedSpace,
                 state.anchor().header().timeMillis(),
                 Version.newest());
-        Collection<List<Touches.Touch>> wanted = byOwner(event.actions().stream()
-                .flatMap(action -> touches.of(action).stream())
-                .limit(TouchRation.LEAST_PER_BLOCK / 4));
+        Collection<List<Touches.Touch>> wanted = byOwner(toPrefetch(event, touches, state::standing).stream());
         return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
+    }
+
+    /** It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
+    static List<Touches.Touch> toPrefetch(CheckedEvent event, Touches touches, Function<Action, Standing> standings) {
+        Predicate<Action> isWanted = worthFetchingFor(standings);
+        var wanted = new ArrayList<Touches.Touch>();
+        int left = TouchRation.LEAST_PER_BLOCK / 4;
+        for (var actions = event.actions().iterator(); left > 0 && actions.hasNext(); ) {
+            Action action = actions.next();
+            List<Touches.Touch> own = touches.of(action);
+            if (!own.isEmpty() && isWanted.test(action)) {
+                wanted.addAll(own.subList(0, Math.min(left, own.size())));
+            }
+            left -= own.size();
+        }
+        return wanted;
+    }
+
+    /**
+     * No quota pays for the pages of an action that takes no position: one that is closed, or all but one of the rivals for a number. This
+     * is only a guess, for one pass through some actions. If it is wrong, the applier reads those pages itself.
+     */
+    static Predicate<Action> worthFetchingFor(Function<Action, Standing> standings) {
+        var numbers = new HashSet<List<Long>>();
+        return action ->
+                standings.apply(action) == Standing.OPEN && numbers.add(List.of(action.signer(), action.number()));
     }
 
     private static Collection<List<Touches.Touch>> byOwner(Stream<Touches.Touch> touches) {

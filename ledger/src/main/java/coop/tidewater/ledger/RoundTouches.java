@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * What a round's actions ask of the {@link TouchRation}, and its answer.
@@ -53,9 +54,9 @@ record RoundTouches(List<Claim> claims, BitSet deferred) {
         return claims;
     }
 
-    List<Touch> allowed() {
+    List<Touch> allowed(Predicate<Action> isWanted) {
         return claims.stream()
-                .filter(claim -> !deferred.get(claim.place()))
+                .filter(claim -> !deferred.get(claim.place()) && isWanted.test(claim.action()))
                 .flatMap(claim -> claim.touches().stream())
                 .toList();
     }

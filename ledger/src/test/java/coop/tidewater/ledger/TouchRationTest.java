@@ -167,16 +167,49 @@ class TouchRationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-84: touches are counted before standings are (k-88)",
-            withExceptions = AssertionError.class)
     void aReplayHasNoPageFetched() {
         Action paid = town.action(1, new Operation.PayRequest(2, 1, "No. 1", 0));
         town.order(ledger, paid);
         var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), Version.newest());
 
         assertThat(RoundTouches.of(List.of(event(0, List.of(paid))), touches, 2, 0)
-                        .allowed())
+                        .allowed(RoundActions.worthFetchingFor(ledger::standing)))
+                .isEmpty();
+        assertThat(RoundActions.toPrefetch(event(0, List.of(paid)), touches, ledger::standing))
+                .isEmpty();
+    }
+
+    @Test
+    void norHasARivalForANumberOrAnActionByAnothersKey() {
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), Version.newest());
+        List<Action> actions = IntStream.range(0, 20)
+                .mapToObj(each -> town.unsigned(
+                        1 + each % 2,
+                        Town.keyOf(1).publicKey(),
+                        0,
+                        Action.NO_EXPIRY,
+                        new Operation.PayRequest(3, 1, "No. " + each, 0)))
+                .toList();
+
+        assertThat(RoundActions.toPrefetch(event(0, actions), touches, ledger::standing))
+                .isNotEmpty()
+                .hasSameSizeAs(touches.of(actions.getFirst()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-k-88: each event is fetched for by itself", withExceptions = AssertionError.class)
+    void norARivalInAnotherEvent() {
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), Version.newest());
+        List<Action> first = requests(5, 1);
+        Action rival = town.unsigned(
+                5,
+                Town.keyOf(5).publicKey(),
+                first.getFirst().number(),
+                Action.NO_EXPIRY,
+                new Operation.PayRequest(3, 1, "Another", 0));
+        var _ = RoundActions.toPrefetch(event(0, first), touches, ledger::standing);
+
+        assertThat(RoundActions.toPrefetch(event(1, List.of(rival)), touches, ledger::standing))
                 .isEmpty();
     }
 
