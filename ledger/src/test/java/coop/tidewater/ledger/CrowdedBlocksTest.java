@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P7 between co-ops. Each hostile one takes half of the room that a block has left. */
 class CrowdedBlocksTest {
@@ -54,9 +53,6 @@ class CrowdedBlocksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-86: a batch for each co-op is more than nodes can apply",
-            withExceptions = AssertionError.class)
     void aTreasuryStillPays() {
         HOSTILE.forEach(hostile -> issue(hostile, 300 * 256));
         issue(MEMBER, 256);

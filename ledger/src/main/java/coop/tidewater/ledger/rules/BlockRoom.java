@@ -19,6 +19,10 @@ final class BlockRoom {
         return usedBy(coop) + count <= left - count;
     }
 
+    int left() {
+        return left;
+    }
+
     int usedBy(int coop) {
         return coop < usedByCoop.length ? usedByCoop[coop] : 0;
     }

@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.action.RunId;
+
 /**
  * How many rows of batches one block may pay: a token bucket for the whole network, in block time. A row takes two bytes of an
  * event, but microseconds and hundreds of bytes to apply. So no link holds a flood of batches back, and a node's queue learns
@@ -14,18 +17,24 @@ public final class PaymentPace {
 
     public static final int MOST_ROWS_IN_BLOCK = BURST_MICROS / PAYMENT_MICROS;
 
+    /** A dozen co-ops can use up a room. So its last part is for co-ops' first batches in the block, and has one for each that can be hostile. */
+    private static final int KEPT_ROWS = 101 * RunId.BATCH_ROWS;
+
     private final BlockRoom room;
+    private final int keptRows;
     private long busyUntilMicros;
 
     /** @param busyUntilMicros as the block before left it */
-    public PaymentPace(long busyUntilMicros, long timeMillis) {
+    public PaymentPace(long busyUntilMicros, long timeMillis, int version) {
+        this.keptRows = version >= Version.THIRD ? KEPT_ROWS : 0;
         long nowMicros = 1000 * Math.min(timeMillis, Long.MAX_VALUE / 2000);
         this.busyUntilMicros = Math.max(busyUntilMicros, nowMicros);
         this.room = new BlockRoom((int) ((BURST_MICROS - (this.busyUntilMicros - nowMicros)) / PAYMENT_MICROS));
     }
 
     public boolean hasRoomFor(int payments, int coop) {
-        return payments == 0 || room.fits(payments, coop);
+        return payments == 0
+                || (room.fits(payments, coop) && (room.usedBy(coop) == 0 || room.left() - payments >= keptRows));
     }
 
     public void spend(int payments, int coop) {
