@@ -10,10 +10,13 @@ import coop.tidewater.node.api.session.Caller;
 import coop.tidewater.node.api.session.ClientDoor;
 import coop.tidewater.node.api.session.ClientWire;
 import coop.tidewater.node.api.session.Conversation;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
+import coop.tidewater.protocol.wire.Decoder;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -26,13 +29,17 @@ final class OneThreadDoor implements IoThread {
     long nowNanos;
 
     OneThreadDoor(ScriptedNode node) {
+        this(node, Long.MAX_VALUE);
+    }
+
+    OneThreadDoor(ScriptedNode node, long uplinkBytesPerSecond) {
         node.clock = clock();
         Executor thread = this::post;
         door = new ClientDoor(
                 node.ledger,
                 node,
                 Privacy.OPEN,
-                new ApiBudget(8L << 30, 1_000_000, Long.MAX_VALUE, () -> 0, () -> false),
+                new ApiBudget(8L << 30, 1_000_000, uplinkBytesPerSecond, () -> 0, () -> false),
                 new ClientDoor.Workers(
                         this, thread, thread, thread, thread, thread, thread, 1, Ed25519Verifier.ONE_BY_ONE),
                 _ -> ArchiveSource.NONE,
@@ -44,6 +51,10 @@ final class OneThreadDoor implements IoThread {
         caller.begin(new Conversation(wire, false, Visitor.TRUSTED, _ -> Visitor.TRUSTED));
         caller.connected();
         return caller;
+    }
+
+    void relay(int peer, List<Request> requests) {
+        door.relayedRequests(peer, new Decoder(RawClient.batch(requests)));
     }
 
     void runUntilIdle() {

@@ -25,4 +25,19 @@ public final class LinkShare {
     public synchronized void spend(long amount) {
         bytes.spend(amount);
     }
+
+    /** One user's equal part, which the others cannot use up. What it takes so is taken from the whole too, which stays within its rate. */
+    public final class Part {
+        private final TokenBucket own = new TokenBucket();
+
+        public synchronized boolean hasRoomAmong(int users) {
+            double perSecond = bytesPerSecond / users;
+            return own.refill(clock.nowMillis(), perSecond, BURST_SECONDS * perSecond) > 0 || hasRoom();
+        }
+
+        public synchronized void spend(long amount) {
+            own.spend(hasRoom() ? 0 : amount);
+            LinkShare.this.spend(amount);
+        }
+    }
 }

@@ -53,6 +53,7 @@ final class RelayServer {
         private final Source source = new Source(home);
         private final Lanes lanes = new Lanes(source, door.pools, this::askForTurns);
         private final Queue<Frame.Reply> answered = new ConcurrentLinkedQueue<>();
+        private final LinkShare.Part own = share.new Part();
         private final AtomicBoolean isFlushDue = new AtomicBoolean();
 
         Guest(int peer) {
@@ -65,11 +66,11 @@ final class RelayServer {
                 Request.Tagged next = Request.Tagged.decode(in);
                 Visitor visitor = next.pass().map(door.permissions()::relayed).orElse(Visitor.TRUSTED);
                 Ticket ticket = door.newTicket(this, visitor, peer, 0, next, door.clock.nowNanos());
-                hasRoom = share.hasRoom()
+                hasRoom = own.hasRoomAmong(guests.size())
                         && lanes.waitingFor(DoorPool.INTAKE) + lanes.waitingFor(DoorPool.READERS) < MAX_QUEUED
                         && Relay.isRelayable(ticket);
                 if (hasRoom) {
-                    share.spend(Relay.costBytes(ticket.request()));
+                    own.spend(Relay.costBytes(ticket.request()));
                     if (ticket.request() instanceof Request.Submit) {
                         lanes.addAction(ticket, false);
                     } else {
@@ -119,7 +120,7 @@ final class RelayServer {
                     Frame.Reply next = answered.remove();
                     frames.write(next.tag(), next.response(), out);
                 }
-                share.spend(Math.max(0, out.size() - paidBytes));
+                own.spend(Math.max(0, out.size() - paidBytes));
                 door.host.tell(peer, out.toBytes());
             }
         }
