@@ -10,6 +10,7 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -78,11 +79,58 @@ class RetryStormTest {
 
     /** The fixed client's retries, after a wait of six seconds. The aim is nine tenths of the goodput. */
     @Test
-    @ExpectedToFail(
-            value = "bug-k-53: a connection that is not behind still gets a receipt for each copy",
-            withExceptions = AssertionError.class)
     void aDozenCopiesOfEachActionCostLittleGoodput() {
         assertThat(nanosForReceipts(12)).isLessThan(nanosForReceipts(0) * 10 / 9);
+    }
+
+    @Test
+    void aRetryIsNotCalledRefusedWhileAnEarlierCopyIsOpenAndGetsTheReceiptAfterwards() {
+        Action paid = node.payment(0);
+        node.order(List.of(paid));
+        var repeat = new Request.Submit(paid.toItem(), true);
+
+        gateway.send(List.of(repeat, repeat));
+
+        assertThat(gateway.awaitAnswers())
+                .satisfiesExactly(
+                        second -> assertThat(((Problem) second).code()).isEqualTo(Problem.Code.OUTCOME_UNKNOWN),
+                        first -> assertThat(first).isInstanceOf(Response.Receipted.class));
+        assertThat(gateway.ask(repeat)).singleElement().isInstanceOf(Response.Receipted.class);
+    }
+
+    @Test
+    void aGatewayCatchesUpAfterItHasNotReadForASecond() {
+        assertThat(unansweredAMinuteAfterAStallOf(1)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-42: it retries faster than it reads, and every copy is owed an answer",
+            withExceptions = AssertionError.class)
+    void andForTenSeconds() {
+        assertThat(unansweredAMinuteAfterAStallOf(10)).isZero();
+    }
+
+    /** It begins 5 reads a second and takes in 10 answers. Like the fixed client, it asks four more times in every 2 s without one. */
+    private int unansweredAMinuteAfterAStallOf(int seconds) {
+        var unanswered = new ArrayList<Integer>();
+        var inSocket = new ArrayDeque<Integer>();
+        for (int second = 0; second < seconds + 60; second++) {
+            var asked = new ArrayList<Integer>();
+            for (int read : unanswered) {
+                asked.addAll(Collections.nCopies((second - read / 5) % 2 == 0 ? 4 : 0, read));
+            }
+            for (int read = 5 * second; read < 5 * (second + 1); read++) {
+                asked.add(read);
+                unanswered.add(read);
+            }
+            gateway.send(Collections.nCopies(asked.size(), READ));
+            inSocket.addAll(asked.subList(0, gateway.awaitAnswers().size()));
+            for (int taken = 0; taken < 10 && second >= seconds && !inSocket.isEmpty(); taken++) {
+                unanswered.remove(inSocket.remove());
+            }
+        }
+        return unanswered.size();
     }
 
     private long nanosForReceipts(int copies) {
