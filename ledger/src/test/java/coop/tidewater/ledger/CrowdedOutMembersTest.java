@@ -16,12 +16,14 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
+import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -145,6 +147,48 @@ class CrowdedOutMembersTest {
         var wages = new PaymentRun("Wages", Collections.nCopies(5_000, new Operation.Transfer(4, 1)));
 
         IntStream.range(0, wages.id().batches()).forEach(batch -> assertServed(wages.batch(batch)));
+    }
+
+    @Test
+    void aMemberCanHoldMoreThanItsOwnShare() {
+        enrolUpToThreeQuarters();
+
+        IntStream.range(0, 20).forEach(_ -> assertServed(SPACE));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "load-15: beyond its own share, a member needs the co-op's memory",
+            withExceptions = AssertionError.class)
+    void alsoOnceAFewHaveTakenAllThatTheyMay() {
+        enrolUpToThreeQuarters();
+        HOSTILE.forEach(hostile -> exhaust(hostile, _ -> SPACE));
+
+        IntStream.range(0, 20).forEach(_ -> assertServed(SPACE));
+    }
+
+    @Test
+    @ExpectedToFail(value = "load-15: a space's memory is never freed", withExceptions = AssertionError.class)
+    void aSpaceThatAllHaveLeftHoldsNoMemory() {
+        LongSupplier held = () -> ledger.coop(Town.COOP).orElseThrow().used(Quota.MEMORY, town.nowMillis());
+        IntStream.range(0, 20).forEach(_ -> assertServed(SPACE));
+        long before = held.getAsLong();
+
+        long space = town.perform(ledger, MEMBER, SPACE).created().orElseThrow();
+        town.perform(ledger, MEMBER, new Operation.Leave(space));
+
+        assertThat(held.getAsLong()).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "load-15: a long post needs its co-op's room on the disks",
+            withExceptions = AssertionError.class)
+    void longPostsGoOnTooOnceRecruitsHaveSpentThatRoom() {
+        floodWithRecruits(
+                Budget.BASE.withDiskBytes(1 << 20, Budget.BASE.history().bytes()));
+
+        assertServed(POST);
     }
 
     private long postBytes() {
