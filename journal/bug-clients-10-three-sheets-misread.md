@@ -15,4 +15,4 @@ which people drag down whole columns. `XlsxLayout` tells them apart by the cell'
 
 **Tests.** The shared cases from "hours as a time" to "formulas with stored values", and from "a title that begins with Name" on. A browser test reads such a workbook. The tester's script passes.
 
-**Left.** Some programs store 0 as the value of every formula. Nothing in the cell tells that from a true 0.
+Some programs store 0 as the value of every formula, which was [clients6-2](bug-clients6-2-a-placeholder-for-a-value.md).

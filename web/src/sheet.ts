@@ -29,7 +29,7 @@ const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balan
     surname: { otherHeadings: ["lastname", "familyname"], isOptional: true },
     balance: {
       otherHeadings: headingsIn(unit, "balance", "openingbalance", "credits", "amount"),
-      doubtful: /balance|amount|saldo|solde|debt|arrears|^(owe[ds]|credit|debit)$/,
+      doubtful: /balance|amount|saldo|solde|debt|arrears|(brought|carried)forward|^(owe[ds]|credit|debits?)$/,
       isOptional: true,
     },
     limit: { otherHeadings: headingsIn(unit, "limit", "creditlimit"), doubtful: /limit|overdraft/, isOptional: true },

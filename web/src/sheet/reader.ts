@@ -11,6 +11,10 @@ const CURRENCY_AT_THE_END = / [A-Z]{3}$/;
 const TOTAL = /^((grand |sub-?)?totals?|sum|summe|gesamt):?$/i;
 const WORD_TOTAL = /\b(sub)?totals?\b/i;
 const LIKE_A_TOTAL = /\b((sub)?tota(a?l|ux)|gesamt|(sum|summ[ae]|suma|somm[ae])\b)/i;
+/** Beside one of these, "Credits" may be a bookkeeper's word, and not the unit. */
+const BESIDE_CREDITS = /amount|balance|^debits?$/;
+/** A column that says which amounts are debts. */
+const SIGNS = /^(drcr|crdr|debitcredit|creditdebit)$/;
 /** With fewer rows above it, a balance is too often their sum by chance. */
 const ROWS_OF_A_TELLING_SUM = 3;
 /** Such as an average. */
@@ -82,6 +86,16 @@ function placesOf(name: string, { otherHeadings }: Column, header: SheetLine): n
   const folded = header.cells.map(fold);
   const meant = folded.includes(name) ? [name] : otherHeadings;
   return folded.flatMap((heading, place) => (meant.includes(heading) ? [place] : []));
+}
+
+function requireNoRival(name: string, { doubtful }: Column, { cells }: SheetLine, place: number): void {
+  const signs = cells.find((heading) => SIGNS.test(fold(heading)));
+  demand(!signs, `the column '${signs}' is not read: write each debt with a minus, and remove it`);
+  const own = fold(cells[place] ?? "");
+  const isRival = (heading: string) =>
+    (own.startsWith("credits") && BESIDE_CREDITS.test(heading)) || (!own.startsWith(name) && doubtful?.test(heading));
+  const rival = cells.find((heading, other) => other !== place && isRival(fold(heading)));
+  demand(!rival, `'${cells[place]}' and '${rival}' could both be the amount: rename the one that is not`);
 }
 
 const requiredOf = ({ columns }: SheetKind<string>) =>
@@ -199,6 +213,7 @@ class Body<Name extends string> {
             header.cells.filter((heading) => [name, ...column.otherHeadings].includes(fold(heading))).length === 1),
         `the column '${header.cells[place]}' is hidden: show it, or rename it`,
       );
+      if (name === kind.summed && place >= 0) requireNoRival(name, column, header, place);
       this.#places.set(name, place);
     }
   }

@@ -1,5 +1,5 @@
 /** A workbook's worksheets as their author saw them, like the command's `XlsxGrid` and `XlsxCell`. */
-import { unzipSync } from "fflate";
+import { strFromU8, unzipSync } from "fflate";
 import type { Cell, CellValue, Sheet } from "hucre";
 import { readXlsx } from "hucre/xlsx";
 import { MAX_EXACT_DIGITS } from "./cells.ts";
@@ -48,13 +48,14 @@ export async function worksheetsOf(file: Uint8Array): Promise<Worksheet[]> {
   try {
     requireSmall(file);
     const { sheets, activeSheet = 0 } = await readXlsx(file, { readStyles: true });
+    const hasPlaceholders = isUncalculated(file);
     return sheets.flatMap((sheet, index) =>
       sheet.hidden || sheet.veryHidden
         ? []
         : {
             name: sheet.name,
             isOpen: index === activeSheet,
-            lines: linesOf(sheet),
+            lines: linesOf(sheet, hasPlaceholders),
             hides: (place) => sheet.columns?.[place]?.hidden === true,
           },
     );
@@ -78,8 +79,19 @@ function requireSmall(file: Uint8Array): void {
   });
 }
 
-function linesOf({ rows, cells, rowDefs, merges = [] }: Sheet): SheetLine[] {
-  const table = rows.map((row, index) => row.map((value, place) => storedCell(value, cells?.get(`${index},${place}`))));
+/** A program that cannot calculate stores 0 for each formula, and asks whoever opens the workbook to do it. */
+function isUncalculated(file: Uint8Array): boolean {
+  const parts = unzipSync(file, { filter: ({ name }) => /^[^/]*\/workbook\d*\.xml$/i.test(name) });
+  return Object.values(parts).some((part) => /\sfullCalcOnLoad=["'](1|true)["']/.test(strFromU8(part)));
+}
+
+function linesOf({ rows, cells, rowDefs, merges = [] }: Sheet, hasPlaceholders: boolean): SheetLine[] {
+  const table = rows.map((row, index) =>
+    row.map((value, place) => {
+      const cell = cells?.get(`${index},${place}`);
+      return storedCell(hasPlaceholders && value === 0 && cell?.formula !== undefined ? null : value, cell);
+    }),
+  );
   for (const { startRow, endRow, startCol } of merges) {
     for (const row of table.slice(startRow + 1, endRow + 1))
       row[startCol] = { text: "", ...row[startCol], doubt: "merged" };

@@ -35,7 +35,7 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
     private static final Column SURNAME = Column.optional(List.of("surname", "lastname", "familyname"), List.of());
     private static final Column BALANCE = Column.optional(
             List.of("balance", "openingbalance", "credits", "amount"),
-            List.of(".*(balance|amount|saldo|solde|debt|arrears).*|owe[ds]|credit|debit"));
+            List.of(".*(balance|amount|saldo|solde|debt|arrears|(brought|carried)forward).*|owe[ds]|credit|debits?"));
     private static final Column LIMIT =
             Column.optional(List.of("limit", "creditlimit"), List.of(".*(limit|overdraft).*"));
 

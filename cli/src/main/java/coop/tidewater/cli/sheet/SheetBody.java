@@ -36,6 +36,12 @@ final class SheetBody {
     private static final String COULD_BE_A_TOTAL =
             "its balance is the sum of the rows above: call it Total if it is one, and otherwise move it up";
 
+    /** Beside one of these, "Credits" may be a bookkeeper's word, and not the unit. */
+    private static final Pattern BESIDE_CREDITS = Pattern.compile(".*(amount|balance).*|debits?");
+
+    /** A column that says which amounts are debts. */
+    private static final Pattern SIGNS = Pattern.compile("drcr|crdr|debitcredit|creditdebit");
+
     /** Longer than "none", which may stand for an amount. */
     private static final Pattern HEADING = Pattern.compile("\\p{L}\\D{4,}");
 
@@ -89,6 +95,11 @@ final class SheetBody {
                                                         .count()
                                                 == 1),
                         where + "the column '" + header.cell(place) + "' is hidden: show it, or rename it");
+                if (kind.summed()
+                        .filter(summed -> summed.name().equals(column.name()))
+                        .isPresent()) {
+                    requireNoRival(column, place);
+                }
             }
             for (String heading : found.isEmpty() ? header.cells() : List.<String>of()) {
                 require(
@@ -96,6 +107,26 @@ final class SheetBody {
                         where + "the column '" + heading + "' could be the " + column.name() + ": call it '"
                                 + column.name() + "' to publish it, or 'note' to keep it to yourself");
             }
+        }
+    }
+
+    private void requireNoRival(Column amounts, int place) {
+        List<String> folded = header.asHeadings();
+        String own = folded.get(place);
+        for (int other = 0; other < folded.size(); other++) {
+            String heading = folded.get(other);
+            require(
+                    !SIGNS.matcher(heading).matches(),
+                    "line " + header.number() + ": the column '" + header.cell(other)
+                            + "' is not read: write each debt with a minus, and remove it");
+            boolean isRival = (own.startsWith("credits")
+                            && BESIDE_CREDITS.matcher(heading).matches())
+                    || (!own.startsWith(amounts.name())
+                            && amounts.doubtful().stream().anyMatch(heading::matches));
+            require(
+                    other == place || !isRival,
+                    "line " + header.number() + ": '" + header.cell(place) + "' and '" + header.cell(other)
+                            + "' could both be the amount: rename the one that is not");
         }
     }
 

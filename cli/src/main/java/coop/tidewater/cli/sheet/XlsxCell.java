@@ -32,6 +32,8 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
     private static final Pattern SERIAL =
             Pattern.compile("((?:\"[^\"]*\"|\\\\.|[- ])*+)(0+)((?:\"[^\"]*\"|\\\\.|[- ])*+)");
 
+    private static final XlsxCell WITHOUT_A_VALUE = new XlsxCell("=", Optional.empty(), Optional.of(Doubt.NO_VALUE));
+
     enum Doubt {
         /** Its value is still good for an amount or an account. */
         FORMAT(
@@ -53,7 +55,7 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
             return cell != null
                             && cell.getType() == CellType.FORMULA
                             && !layout.get().givesText(cell.getAddress().toString())
-                    ? new XlsxCell("=", Optional.empty(), Optional.of(Doubt.NO_VALUE))
+                    ? WITHOUT_A_VALUE
                     : ofText("");
         }
         if (!(cell.getValue() instanceof BigDecimal stored)) {
@@ -67,6 +69,9 @@ record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt)
                             .filter(_ -> !formats.stylesThatChangeTexts().isEmpty()
                                     && layout.get()
                                             .changesText(cell.getAddress().toString())));
+        }
+        if (cell.getType() == CellType.FORMULA && stored.signum() == 0 && formats.isUncalculated()) {
+            return WITHOUT_A_VALUE;
         }
         BigDecimal number = BigDecimal.valueOf(stored.doubleValue()).stripTrailingZeros();
         String format = formats.of(cell);

@@ -23,16 +23,22 @@ final class XlsxFormats {
     private final Set<String> stylesThatChangeTexts = new HashSet<>();
     private String list = "";
     private int styles;
+    private boolean isUncalculated;
 
     XlsxFormats(Path file) throws IOException, XMLStreamException {
         try (var zip = new ZipFile(file.toFile())) {
             for (String part : zip.stream()
                     .map(ZipEntry::getName)
-                    .filter(name -> name.matches("(?i)[^/]*/styles\\d*\\.xml"))
+                    .filter(name -> name.matches("(?i)[^/]*/(styles|workbook)\\d*\\.xml"))
                     .toList()) {
                 XlsxLayout.forEachElement(zip, part, this::note);
             }
         }
+    }
+
+    /** A program that cannot calculate stores 0 for each formula, and asks whoever opens the workbook to do it. */
+    boolean isUncalculated() {
+        return isUncalculated;
     }
 
     Set<String> stylesThatChangeTexts() {
@@ -59,6 +65,8 @@ final class XlsxFormats {
         String name = element.getLocalName();
         if (name.matches("numFmts|cellStyleXfs|cellXfs|dxfs")) {
             list = name;
+        } else if (name.equals("calcPr")) {
+            isUncalculated = attribute(element, "fullCalcOnLoad").matches("1|true");
         } else if (name.equals("numFmt") && list.equals("numFmts")) {
             byId.put(idIn(element), attribute(element, "formatCode"));
         } else if (name.equals("xf") && list.equals("cellXfs")) {
