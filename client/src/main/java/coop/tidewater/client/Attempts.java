@@ -37,6 +37,7 @@ final class Attempts<T> {
     private final List<NodeClient> nodes;
     private final Ask<T> ask;
     private final boolean isAction;
+    private final boolean mayBeTrusted;
     private final ScheduledExecutorService thread;
     private final CompletableFuture<T> result;
     private final BitSet waitingFor = new BitSet();
@@ -50,16 +51,19 @@ final class Attempts<T> {
     private LedgerException telling = new LedgerException(Code.UNREACHABLE, "no node answered in time");
     private @Nullable Future<?> timer;
 
+    /** @param mayBeTrusted the first node may show this client what all others rightly refuse it */
     Attempts(
             List<NodeClient> nodes,
             Ask<T> ask,
             Failover failover,
+            boolean mayBeTrusted,
             long deadlineMillis,
             ScheduledExecutorService thread,
             CompletableFuture<T> result) {
         this.nodes = nodes;
         this.ask = ask;
         this.failover = failover;
+        this.mayBeTrusted = mayBeTrusted;
         this.isAction = failover.kind() == Failover.Kind.ACTION;
         this.deadlineMillis = deadlineMillis;
         this.thread = thread;
@@ -129,7 +133,7 @@ final class Attempts<T> {
             return failed.cardinality() == nodes.size()
                     || (failure instanceof OutdatedException && agreeing(node, failure) >= ENOUGH_NODES);
         }
-        if (!failure.isLasting()) {
+        if (!failure.isLasting() || (mayBeTrusted && failure.code() == Code.FORBIDDEN && !failed.get(0))) {
             return false;
         }
         // Even a proof that the number is used is not the last word: that node may be keeping the receipt back.

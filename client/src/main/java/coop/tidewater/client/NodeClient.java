@@ -206,7 +206,8 @@ public final class NodeClient implements AutoCloseable {
     private boolean triesAnotherPass(Call<?> call, Problem problem) {
         if (Visit.mayPassHaveExpired(call, problem) && !call.knowsTheTime()) {
             // This device's clock may be behind the ledger's.
-            read(new Query.OfCard(0), 0).whenComplete((_, _) -> start(call.knowingTheTime()));
+            var ofTheTime = new Call<>(new Request.Read(new Query.OfCard(0), 0), response -> response, () -> {});
+            start(ofTheTime.knowingTheTime()).whenComplete((_, _) -> start(call.knowingTheTime()));
             return true;
         }
         return visit.after(call, problem).map(this::start).isPresent();

@@ -44,6 +44,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +99,39 @@ class LyingNodeTest {
         var read = new Query.OfNewestPost(ScriptedNode.SQUARE);
         assertEveryByteCounts(new Response.Receipted(receipt), client -> client.submit(paid));
         assertEveryByteCounts(new Response.Value(node.ledger.read(read)), client -> client.read(read, 0));
+    }
+
+    @Test
+    void aNodeThatRefusesEveryPassIsAskedForItsTimeOnce() {
+        liar.alwaysSays(node.ledger, new Problem(Code.NO_PASS, ""));
+        try (var client =
+                new LedgerClient(node.network, List.of(liar.address()), BRISK.givingUpAfter(Duration.ofSeconds(20)))) {
+            client.readAs(1, ScriptedNode.KEY);
+
+            assertThat(failureOf(client.read(PAYEE)).code()).isEqualTo(Code.NO_PASS);
+            assertThat(liar.asked).hasValueLessThan(10);
+        }
+    }
+
+    @Test
+    void theOneNodeThatTrustsAReaderOfBlocksIsAwaitedThoughAllOthersRefuse() {
+        try (var slow = new Liar();
+                var third = new Liar();
+                var fourth = new Liar();
+                var client = new LedgerClient(
+                        node.network,
+                        List.of(slow.address(), liar.address(), third.address(), fourth.address()),
+                        BRISK)) {
+            List.of(liar, third, fourth)
+                    .forEach(other -> other.alwaysSays(node.ledger, new Problem(Code.FORBIDDEN, "")));
+            slow.script = request -> {
+                LockSupport.parkNanos(Duration.ofSeconds(4).toNanos());
+                return Liar.frames(node.ledger, request.tag(), new Response.Blocks(node.ledger.blocks(1, 1, 1 << 20)));
+            };
+
+            assertThat(client.blocks(1).join()).hasSize(1);
+            assertThat(List.of(liar, third, fourth)).allMatch(other -> other.asked.get() > 0);
+        }
     }
 
     private void assertEveryByteCounts(Response truth, Function<NodeClient, CompletableFuture<?>> ask) {
