@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A co-op's mirror of a private network. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
 @Timeout(400)
@@ -48,6 +49,65 @@ class MirrorTest {
             assertThat(network.fails("mirror --coop 0 --to mysql://me:secret@127.0.0.1/x"))
                     .doesNotContain("secret");
             goesBackAfterARescue(network, tables);
+        }
+    }
+
+    @Test
+    void aFreezeByTheOperatorsAsksForARead(@TempDir Path folder) throws Exception {
+        var tables = new MirroredTables(folder.resolve("books.db").toString());
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds(command(tables) + " --once");
+            try (var _ = RunningCommand.start(network, command(tables))) {
+                // A sweep may come just in time for one of them.
+                for (int proposal = 0; proposal < 2; proposal++) {
+                    network.succeeds("roster freeze " + AccountName.of(proposal) + " --by-vote --as operator1");
+                    network.succeeds("roster approve " + proposal + " --as operator3");
+                    String enacted = network.succeeds("roster approve " + proposal + " --as operator2")
+                            .replaceFirst("(?s).*Position (\\d+).*", "$1");
+                    tables.await(
+                            "select count(*) from mirror where not exists (select 1 from pending) and position >= "
+                                    + enacted,
+                            "1");
+                    assertThat(tables.rows("select account from accounts where is_frozen"))
+                            .hasSize(proposal + 1);
+                }
+            }
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void anErasedTextLeavesPostgresTablesAndStatistics(@TempDir Path folder) throws Exception {
+        assertThat(filesOfPostgresWithAnErasedText(folder)).allMatch(file -> file.startsWith("pg_wal"));
+    }
+
+    @Test
+    @Tag("long")
+    @ExpectedToFail(value = "bug-k-94: no client can overwrite the server's log", withExceptions = AssertionError.class)
+    void andItsLog(@TempDir Path folder) throws Exception {
+        assertThat(filesOfPostgresWithAnErasedText(folder)).isEmpty();
+    }
+
+    private static List<Path> filesOfPostgresWithAnErasedText(Path folder) throws IOException {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder, true)) {
+            String once = command(new MirroredTables(server.address())) + " --once";
+            network.succeeds("space post 0 kept --as alice");
+            network.succeeds(once);
+            network.succeeds("space post 0 regretted --as alice");
+            network.succeeds(once);
+            try (var reader = new Database(DatabaseAddress.parse(server.address()))) {
+                reader.run("analyze posts");
+                reader.commit();
+                network.succeeds("space erase 1 --as alice");
+                assertThat(reader.select("select text from posts", row -> row.getString(1)))
+                        .hasSize(2);
+                network.succeeds(once); // It does not wait for the reader, and leaves the files to the next run.
+                reader.commit();
+                network.succeeds(once);
+                reader.run("checkpoint");
+            }
+            return server.filesWith("regretted");
         }
     }
 

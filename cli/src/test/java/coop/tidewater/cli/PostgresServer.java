@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,20 @@ final class PostgresServer implements AutoCloseable {
 
     String address() {
         return "postgresql://127.0.0.1:" + port + "/postgres?user=mirror";
+    }
+
+    List<Path> filesWith(String text) throws IOException {
+        var found = new ArrayList<Path>();
+        run("pg_ctl", "stop");
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (Files.readString(file, ISO_8859_1).contains(text)) {
+                    found.add(folder.relativize(file));
+                }
+            }
+        }
+        run("pg_ctl", "start", "--log=log");
+        return found;
     }
 
     void crashAndRestart() throws IOException {

@@ -20,6 +20,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
@@ -175,6 +176,7 @@ final class AccountRows {
         switch (action.operation()) {
             case Operation.SeatBoard elected -> ask(elected.slate().treasury());
             case Operation.PayBatch _, Operation.ChangeClaim _, Operation.Publish _, Operation.InPolls _ -> {}
+            case Operation.Enact(long _, Change.SetFrozen freeze) -> ask(freeze.account());
             case Operation.Invite invite -> ask(invite.member());
             case Operation.SetRole change -> ask(change.member());
             case Operation.Expel expulsion -> ask(expulsion.member());

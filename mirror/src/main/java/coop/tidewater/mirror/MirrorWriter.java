@@ -82,6 +82,7 @@ final class MirrorWriter implements AutoCloseable {
         }
         notices.send();
         database.commit();
+        database.rewritePostsIfDue();
         return true;
     }
 

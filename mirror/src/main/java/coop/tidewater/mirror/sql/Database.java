@@ -9,6 +9,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.YearMonth;
@@ -31,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** One connection, always in a transaction, for one thread. Every method may throw a {@link DatabaseException}. */
 public final class Database implements AutoCloseable {
     private static final int MAX_QUEUED = 10_000;
+    private static final Duration REWRITE_INTERVAL = Duration.ofHours(1);
+
+    /** Among the erasures, so that it outlasts a kill. */
+    private static final long REWRITE_WANTED = -1;
 
     /** Of one length, so that SQLite's texts sort as the times do. */
     private static final DateTimeFormatter TIME =
@@ -50,6 +55,7 @@ public final class Database implements AutoCloseable {
     private final Set<String> batches = new LinkedHashSet<>();
     private int queued;
     private boolean isChanged;
+    private long nextRewriteNanos = System.nanoTime();
 
     /** The process before may have been killed just after an erasure. */
     private boolean mayHoldErased = true;
@@ -79,6 +85,9 @@ public final class Database implements AutoCloseable {
     public void completeSchema() {
         if (!hasSchema()) {
             runScript("schema.sql");
+            if (!isSqlite) {
+                run("alter table posts alter column text set statistics 0"); // Or the catalogue has samples of texts.
+            }
         }
         if (!hasTable("webhooks")) {
             runScript("version-3.sql");
@@ -149,9 +158,46 @@ public final class Database implements AutoCloseable {
         return isChanged;
     }
 
-    /** Has SQLite's log emptied after the commit, or as soon as no reader needs it, since it holds the old rows. */
+    /**
+     * The files still hold the old rows. So SQLite's log is emptied after the commit, or as soon as no reader needs it, and
+     * PostgreSQL's table is {@linkplain #rewritePostsIfDue written anew}.
+     */
     public void noteErasure() {
         mayHoldErased = true;
+        if (!isSqlite) {
+            run("insert into erasures values (?) on conflict do nothing", REWRITE_WANTED);
+        }
+    }
+
+    /** Just after a commit. It copies the whole table, and readers wait for that, so no member may have it done often. */
+    public void rewritePostsIfDue() {
+        if (isSqlite || !mayHoldErased || System.nanoTime() - nextRewriteNanos < 0) {
+            return;
+        }
+        mayHoldErased = attempt(() -> {
+            connection.setAutoCommit(true);
+            try (Statement statement = connection.createStatement()) {
+                return !select("select post from erasures where post = ?", row -> row.getLong(1), REWRITE_WANTED)
+                                .isEmpty()
+                        && !rewritePosts(statement);
+            } finally {
+                connection.setAutoCommit(false);
+            }
+        });
+    }
+
+    private boolean rewritePosts(Statement statement) throws SQLException {
+        statement.execute("set lock_timeout = '1s'; set statement_timeout = '1min'");
+        nextRewriteNanos = System.nanoTime() + REWRITE_INTERVAL.toNanos();
+        try {
+            statement.execute("vacuum (full, analyze) posts");
+            statement.execute("delete from erasures where post = " + REWRITE_WANTED);
+            return true;
+        } catch (SQLException _) {
+            return false; // A reader or a full disk must not stop the mirror.
+        } finally {
+            statement.execute("reset lock_timeout; reset statement_timeout");
+        }
     }
 
     public void commit() {
@@ -159,7 +205,7 @@ public final class Database implements AutoCloseable {
         isChanged = false;
         mayHoldErased = attempt(() -> {
             connection.commit();
-            return isSqlite && mayHoldErased && !emptyLog();
+            return mayHoldErased && !(isSqlite && emptyLog());
         });
     }
 
