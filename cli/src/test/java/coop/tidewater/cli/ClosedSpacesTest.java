@@ -19,6 +19,8 @@ import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Secrecy;
 import coop.tidewater.protocol.state.Space;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -79,6 +82,30 @@ class ClosedSpacesTest {
         network.close();
         assertThat(filesWith("in-the-open")).isNotEmpty();
         assertThat(filesWith("secret-during")).isEmpty();
+    }
+
+    @Test
+    void equalPostsOfTheCommandHaveNothingInCommon() {
+        network.succeeds("space create Board --closed --as alice");
+        network.succeeds("space post 1 yes --as alice");
+        String again = network.fails("space post 1 yes --as alice").replaceFirst("(?s).*(--again \\d+).*", "$1");
+        network.succeeds("space post 1 yes --as alice " + again);
+        network.fails("space post 1 yes --as alice " + again);
+
+        try (var client = connect()) {
+            // Its reads are no older than its receipt.
+            client.submit(client.member(2, network.wallet().key("carol").secret())
+                            .join()
+                            .sign(new Operation.Transfer(1, 1)))
+                    .join();
+            WholePost second =
+                    client.read(new Query.OfNewestPost(1)).join().value().orElseThrow();
+            WholePost first = client.read(new Query.OfPost(second.post().previous()))
+                    .join()
+                    .value()
+                    .orElseThrow();
+            assertThat(Arrays.mismatch(first.body(), second.body())).isBetween(0, Post.SALT_BYTES - 1);
+        }
     }
 
     @Test

@@ -15,9 +15,9 @@ public final class AccountName {
         return account + (checkOf(account) < 10 ? "-0" : "-") + checkOf(account);
     }
 
-    /** For a CSV file. A spreadsheet takes {@code 1582-08} for a month, and leaves {@code #1582-08} alone. */
+    /** For a CSV file. A spreadsheet takes {@code 1582-08} or {@code 1-95} for a month, and leaves {@code #1582-08} alone. */
     public static String inCell(long account) {
-        return (checkOf(account) <= 12 ? "#" : "") + of(account);
+        return (checkOf(account) <= 12 || (account >= 1 && account <= 12) ? "#" : "") + of(account);
     }
 
     private static long checkOf(long account) {

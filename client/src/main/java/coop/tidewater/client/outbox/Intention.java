@@ -88,7 +88,8 @@ public record Intention(
     static byte[] essenceOf(Operation operation) {
         var out = new Encoder();
         Operation meant = switch (operation) {
-            // Its ciphertext differs each time, and its salt is from Outbox.seal.
+            // Its ciphertext differs each time, so the folder gives its mark for a salt. Version 2 sent the mark as
+            // that.
             case Operation.Publish post
             when !post.isBare() && post.seal().isPresent() ->
                 Operation.Publish.unsalted(post.space(), Arrays.copyOf(post.body(), Post.SALT_BYTES));

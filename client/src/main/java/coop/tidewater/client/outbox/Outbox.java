@@ -30,10 +30,8 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.PaidRequests;
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.tree.Sorts;
-import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -111,17 +109,11 @@ public final class Outbox {
         }
     }
 
-    /**
-     * Seals a post so that {@link #perform} knows its repeat. Operators can then see that two posts from this folder to one space are
-     * equal, and nothing more of them.
-     */
+    /** Seals a post so that {@link #perform} knows its repeat. */
     public Operation.Publish seal(ClosedSpace space, byte[] text) throws IOException {
         Operation.Publish sealed = space.seal(text);
-        byte[] body = sealed.body().clone();
-        System.arraycopy(
-                folder.secretHashOf(new Encoder().varint(sealed.space()).bytes(text)), 0, body, 0, Post.SALT_BYTES);
-        return Operation.Publish.ofBody(sealed.space(), body)
-                .under(sealed.seal().orElseThrow());
+        folder.keepMarkOf(sealed, text);
+        return sealed;
     }
 
     /** Gives the first of them. Another program may have signed with the ledger's next number, and not have its receipt yet. */

@@ -42,7 +42,8 @@ import org.bouncycastle.crypto.params.KeyParameter;
  * closed/ID.action           then, if it would do harm twice. No program can know that its answer was seen, so this stays for good
  * closed/ACCOUNT-HASH.last   of equal actions, the last that was done, with its receipt
  * sealed/COMMITMENT          the opening of a sealed reference, by which a repeat is known, sealed or not
- * seen/NETWORK/              how far the ledger has been seen, the next number of each account, and a secret for salts
+ * sealed/BODY-HASH.post      the mark of a sealed post, a keyed hash of its text, by which a repeat is known
+ * seen/NETWORK/              how far the ledger has been seen, the next number of each account, and the key of marks
  * </pre>
  */
 public record OutboxFolder(Path path, Hash network) {
@@ -207,8 +208,19 @@ public record OutboxFolder(Path path, Hash network) {
         });
     }
 
+    /** Before its action is kept. */
+    void keepMarkOf(Operation.Publish sealed, byte[] text) throws IOException {
+        WholeFile.write(
+                markFile(sealed),
+                secretHashOf(new Encoder().varint(sealed.space()).bytes(text)));
+    }
+
+    private Path markFile(Operation.Publish sealed) {
+        return path.resolve("sealed").resolve(sealed.bodyHash() + ".post");
+    }
+
     /** Nobody without this folder can test a guess against it. */
-    byte[] secretHashOf(Encoder message) throws IOException {
+    private byte[] secretHashOf(Encoder message) throws IOException {
         Path file = seen("secret");
         var mac = new HMac(new SHA256Digest());
         mac.init(new KeyParameter(inTurn(path, () -> {
@@ -290,6 +302,14 @@ public record OutboxFolder(Path path, Hash network) {
     }
 
     private Operation meaningOf(Operation operation) {
+        if (operation instanceof Operation.Publish post && post.seal().isPresent() && Files.exists(markFile(post))) {
+            try {
+                return Operation.Publish.ofBody(post.space(), Files.readAllBytes(markFile(post)))
+                        .under(post.seal().orElseThrow());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
         return openingOf(operation)
                 .<Operation>map(opening -> ((SealedTransfer) operation).with(opening.text()))
                 .orElse(operation);
