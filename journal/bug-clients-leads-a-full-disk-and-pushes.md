@@ -10,7 +10,6 @@
 | A credit limit that was changed in a register was ignored in silence | A statement's line has the opening balance, but not the limit | The command and the page say so. To refuse the row they would need each opening action, from blocks that may be in shards by then | `MoneyTest.aRegisterBringsItsBalancesOnceHoweverOftenItIsRun` |
 
 **No bugs.**
-- `reference erase` and `outcome` wait until their timeout for a position beyond the order (k-106). A proved answer may be 30 s old, so to refuse at once would refuse a position that another device has just been given.
 - All webhooks share one secret. They are all the operator's own addresses, and a new secret would break every receiver.
 - A mirror that is started while PostgreSQL recovers ends with the database's message, and loses nothing.
 - `WholeFile` does not sync the parent of a folder that it has made. We know of no journalling file system that loses the folder of a synced file, but did not try one.

@@ -15,4 +15,4 @@ fastexcel gives neither columns nor merges, so `XlsxLayout` makes one more pass 
 
 **Tests.** The shared cases from "only a hidden worksheet has the columns" to "a reference merged over two rows". The tester's script passes.
 
-**Left of k-38.** Excel makes dates of the accounts 1 to 12 in our exports. Such a file is refused when it is read back, and never misread.
+The rest of k-38 has [its own entry](bug-k-38-accounts-that-became-dates.md).

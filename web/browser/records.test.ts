@@ -39,6 +39,9 @@ test("of two who book one slot one pays, and no operator reads what for", async 
   const list = anns.page.getByRole("list", { name: "Records" });
   await expect(list).toContainText(/hall.09 Choir.*who paid 20 credits.*hall.10 Eviction hearing/);
   await anns.look("records");
+  await book("hall/10");
+  await expect(anns.dialog).toContainText(/paid 20 credits.*for this record already/);
+  await anns.page.keyboard.press("Escape");
   await expect.poll(async () => [(await ann.state())?.balance, (await hall.state())?.balance]).toEqual([980n, 40n]);
 
   await town.network.settle();

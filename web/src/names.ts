@@ -6,8 +6,9 @@ export function accountName(account: bigint): string {
   return `${account}-${String(98n - ((100n * account) % 97n)).padStart(2, "0")}`;
 }
 
-/** For a CSV file. A spreadsheet takes 1582-08 for a month, and leaves #1582-08 alone. */
-export const accountInCell = (account: bigint) => accountName(account).replace(/^\d+-(0\d|1[0-2])$/, "#$&");
+/** For a CSV file. A spreadsheet takes 1582-08 or 1-95 for a month, and leaves #1582-08 alone. */
+export const accountInCell = (account: bigint) =>
+  accountName(account).replace(/^\d+-(0\d|1[0-2])$|^([1-9]|1[0-2])-/, "#$&");
 
 export function parseAccountName(written: string): bigint {
   const [, digits, check] = /^#?(\d{1,19})\p{Pd}(\d\d)$/u.exec(written.trim()) ?? [];

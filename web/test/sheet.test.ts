@@ -78,6 +78,7 @@ test("a damaged sheet is read or refused, and nothing else", async () => {
 
 test("a file marks the accounts that could be months, and reads back as it was", async () => {
   assert.deepEqual([1582n, 1042n].map(accountInCell), ["#1582-08", "1042-76"]);
+  assert.deepEqual([0n, 1n, 12n, 13n].map(accountInCell), ["0-98", "#1-95", "#12-62", "13-59"]);
   const accounts = Array.from({ length: 200 }, (_, account) => BigInt(1500 + account));
   const rows = await rowsOfSheet(
     Buffer.from(`account,credits\n${accounts.map((account) => `${accountInCell(account)},1\n`).join("")}`),

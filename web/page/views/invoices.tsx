@@ -1,6 +1,6 @@
 /** A treasury's single payments: its officers approve one, or its bookkeeper pays it from an allowance. */
 
-import { accountName, foldName, parseAccountName, queries, requestStatus } from "../../src/index.ts";
+import { accountName, claimCodeIn, foldName, parseAccountName, queries, requestStatus } from "../../src/index.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { amountOf, Field, type Fields } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
@@ -36,6 +36,11 @@ export async function reviewInvoice(
   { recipient, amount, reference, made }: Invoice,
 ): Promise<Question> {
   if (!foldName(reference)) throw new RangeError("Give the invoice's number or name. It is paid once under that.");
+  const code = claimCodeIn(made);
+  if (code && code.debtor !== treasury)
+    throw new RangeError(
+      `A treasury can pay only an invoice that is made out to it. Ask the payee to withdraw this one, and to invoice ${accountName(treasury)}. A payment by hand would leave it open.`,
+    );
   const [payee, { time }, left] = await Promise.all([
     payeeOf(session, recipient),
     session.connection.read(queries.card(treasury)),

@@ -8,7 +8,7 @@ import {
   type RecordWrite,
   SpaceRecords,
 } from "../../src/index.ts";
-import { ConfirmedForm, type Question } from "../confirmation.tsx";
+import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { amountOf, Card, Choice, Field, type Fields, Folded, Form, Loaded } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { counted, credits, when } from "../words.ts";
@@ -111,6 +111,7 @@ function PutRecord({ session, records, isClosed }: Opened) {
         ? { recipient: parseAccountName(field("payee")), amount: amountOf(field("fee")) }
         : undefined;
     const [old, payee] = await Promise.all([records.get(key), fee && payeeOf(session, fee.recipient)]);
+    const paid = fee && old?.owner === session.account ? old.fee : undefined;
     const put: RecordWrite = {
       kind: "put",
       key,
@@ -128,12 +129,17 @@ function PutRecord({ session, records, isClosed }: Opened) {
       ),
       says: [
         payee && <PayeeName key="payee" payee={payee} />,
+        paid && (
+          <Warning key="paid">
+            {`You have paid ${credits(paid.amount)} to ${accountName(paid.recipient)} for this record already. Go on only if you mean to pay a second time.`}
+          </Warning>
+        ),
         fee && "Both are done, or neither. Whoever can read the space sees the payment.",
         isClosed
           ? "Its value is encrypted. Operators can read its key, for good."
           : "Operators can read it, even once it is deleted.",
       ],
-      button: "Yes, put it",
+      button: paid ? "Pay once more" : "Yes, put it",
       act: async () => session.outbox.send(await records.prepare([put], fee)),
     };
   };

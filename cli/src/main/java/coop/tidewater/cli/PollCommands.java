@@ -7,6 +7,7 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Lists;
+import coop.tidewater.client.RefusedException;
 import coop.tidewater.client.SpacePolls;
 import coop.tidewater.client.TallyProof;
 import coop.tidewater.client.outbox.Outbox;
@@ -106,7 +107,15 @@ final class PollCommands {
             }
             roll = givenRoll == null ? voters.draw(acting, session, space, quorum) : givenRoll;
         }
-        acting.perform(new Operation.OpenPoll(space, roll, question, quorum, closesMillis));
+        try {
+            acting.perform(new Operation.OpenPoll(space, roll, question, quorum, closesMillis));
+        } catch (CommandException failure) {
+            if (givenRoll == null && failure.getCause() instanceof RefusedException) {
+                acting.home().say("Roll " + roll + " is of no use without its poll.");
+                clear(acting, space, roll);
+            }
+            throw failure;
+        }
     }
 
     private static void finishEarlier(Acting acting, Session session, long space, Question question)

@@ -22,7 +22,7 @@ final class ReferenceCommands {
             @Parameters(paramLabel = "POSITION", description = "The payment's, from a statement.") long position)
             throws IOException {
         acting.perform(session -> {
-            Response.Entry entry = session.client().entryAt(position).join();
+            Response.Entry entry = session.entryAt(position);
             SealedReference sealed = Optional.of(entry.transaction())
                     .filter(paid -> paid instanceof Action action && action.operation() instanceof SealedTransfer)
                     .flatMap(paid -> paid.credit(entry.receipt().outcome()))

@@ -1,9 +1,11 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.proof.Query;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -33,6 +35,16 @@ final class TreasuryOption {
                     wallet,
                     session);
         }
-        return new Operation.PayFrom(wallet.account(treasury), (Operation.PayRequest) payment);
+        long payer = wallet.account(treasury);
+        var request = (Operation.PayRequest) payment;
+        if (ClaimCode.in(request.madeSecond())
+                .filter(code -> code.debtor() != payer)
+                .isPresent()) {
+            throw new CommandException(
+                    "nothing was sent, because a treasury can pay only an invoice that is made out to it."
+                            + " Ask the payee to withdraw this one, and to invoice " + AccountName.of(payer)
+                            + ". A payment by hand would leave it open");
+        }
+        return new Operation.PayFrom(payer, request);
     }
 }

@@ -45,7 +45,7 @@ class ContributionTest {
         assertThat(holdersOf("Ada Park")).containsExactly("coop0/accounts.csv", "coop0/contributed/names.csv");
         assertThat(holdersOf("Bo Lind")).containsExactly("coop3/accounts.csv", "coop3/contributed/names.csv");
         assertThat(folder.resolve("coop0/accounts.csv")).hasContent("member,account\nAda Park,0-98");
-        assertThat(folder.resolve("coop3/accounts.csv")).hasContent("member,account\n'=Bo Lind,1-95");
+        assertThat(folder.resolve("coop3/accounts.csv")).hasContent("member,account\n'=Bo Lind,#1-95");
     }
 
     @Test

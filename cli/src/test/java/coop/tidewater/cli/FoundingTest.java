@@ -86,7 +86,7 @@ class FoundingTest {
         IntStream.range(0, 3).forEach(this::start);
 
         terminal.succeeds("coop0", "roster public-address none --as operator --timeout 100");
-        assertThat(folder.resolve("coop3/accounts.csv")).content().contains("Bo,1-95");
+        assertThat(folder.resolve("coop3/accounts.csv")).content().contains("Bo,#1-95");
         assertThat(terminal.succeeds("coop1", "balance 1-95")).contains("7 credits");
         assertThat(terminal.succeeds("coop1", "space read 0")).contains("and a comma");
         assertThat(terminal.succeeds("coop0", "doctor " + node(0).configFile()))

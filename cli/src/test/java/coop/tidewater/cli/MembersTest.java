@@ -63,7 +63,7 @@ class MembersTest {
                 .contains("no monthly payment to collect from 2-92");
         network.succeeds("mandate monthly Rent bob 5000 --as carol");
         assertThat(network.fails("mandate collect carol --as bob")).contains("the payer has too few");
-        assertThat(network.succeeds("statement carol")).contains("refused: payer short,1-95,Rent");
+        assertThat(network.succeeds("statement carol")).contains("refused: payer short,#1-95,Rent");
         assertThat(network.succeeds("mandate collect alice --as alice")).contains("Nothing is due");
         assertThat(network.succeeds("mandate cancel Rent --as alice")).doesNotContain("may pay");
     }

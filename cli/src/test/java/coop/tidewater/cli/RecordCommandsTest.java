@@ -39,7 +39,7 @@ class RecordCommandsTest {
             network.succeeds("record delete 1 hall/9 hall/10 --expect 2,1 --as alice");
             assertThat(network.fails(booking + "bob")).contains("--again");
             assertThat(network.succeeds("statement carol"))
-                    .contains("received,1-95,,40,1040", "closing balance,,,,1040");
+                    .contains("received,#1-95,,40,1040", "closing balance,,,,1040");
             assertThat(network.fails("record put 1 a b c --as bob")).contains("needs a value");
 
             for (int poll : List.of(1, 3)) {

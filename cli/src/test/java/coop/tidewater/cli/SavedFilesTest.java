@@ -30,6 +30,22 @@ class SavedFilesTest {
     }
 
     @Test
+    void anAccountThatLooksLikeAMonthIsMarkedAndAnOlderFileStillVerifies(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("pay bob 5 --as alice");
+            network.succeeds("statement alice --out @all.csv");
+            Path file = folder.resolve("all.csv");
+            String saved = Files.readString(file);
+            assertThat(saved).contains(",paid,#1-95,");
+            network.succeeds("verify @all.csv");
+            Files.writeString(file, saved.replace("#1-95", "1-95"));
+            network.succeeds("verify @all.csv");
+            Files.writeString(file, saved.replace("#1-95", "2-92"));
+            assertThat(network.fails("verify @all.csv")).contains("NOT valid");
+        }
+    }
+
+    @Test
     void anOfxFileHasWholeHoursAndAnOlderOneStillVerifies(@TempDir Path folder) throws Exception {
         try (var network = new SmallNetwork(folder, true)) {
             String saving = "statement alice --out @month.ofx --month " + YearMonth.now(ZoneId.of("Asia/Kolkata"));

@@ -82,7 +82,7 @@ class SheetsTest {
         assertThat(network.succeeds("verify @second.receipt"))
                 .contains("Valid. Position 3: 0-98 pays 400 credits to 1-95, as row 2 of the run \"may.csv\": done.");
         assertThat(network.succeeds("statement bob")).contains(",400,2000", ",600,1600");
-        assertThat(network.succeeds("statement alice")).contains(",paid,1-95,", ",-400,", ",-600,");
+        assertThat(network.succeeds("statement alice")).contains(",paid,#1-95,", ",-400,", ",-600,");
 
         write("may.csv", rows.replace("400", "399"));
         assertThat(network.fails("pay @may.csv --as alice")).contains("with other rows");
@@ -331,9 +331,9 @@ class SheetsTest {
                 .containsExactly(
                         "position,time,what,counterparty,reference,change,balance",
                         ",TIME,closing balance,,,,1026",
-                        "3,TIME,paid,1-95,eggs,-4,1026",
-                        "2,TIME,refused: insufficient funds,1-95,,0,1030",
-                        "1,TIME,received,1-95,\"'=SUM(A1),<b>&\",30,1030",
+                        "3,TIME,paid,#1-95,eggs,-4,1026",
+                        "2,TIME,refused: insufficient funds,#1-95,,0,1030",
+                        "1,TIME,received,#1-95,\"'=SUM(A1),<b>&\",30,1030",
                         ",TIME,opening balance,,,,1000");
         assertThat(network.fails("statement alice --month 2020-02"))
                 .contains("before the network was founded")

@@ -48,6 +48,44 @@ class SlipsTest {
     }
 
     @Test
+    void aRefusedPollLeavesNoRoll(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("access officers alice bob --as steward");
+            network.succeeds("space create Members --as alice");
+            String opening = "poll open 1 Roof? --quorum 4 --as alice --until " + SOON;
+
+            assertThat(network.fails(opening + " --coop 0")).contains("Roll 0: 3 voters");
+            assertThat(network.succeeds("poll list 1")).doesNotContain("Roll");
+
+            network.succeeds("poll roll 1 --coop 0 --as alice");
+            network.fails(opening + " --roll 1");
+            assertThat(network.succeeds("poll list 1")).contains("Roll 1");
+        }
+    }
+
+    @Test
+    void aTreasuryIsToldWhyItCannotPayAnInvoiceToAnybody(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("access officers alice carol --as steward");
+            String link = network.succeeds("claim invoice anybody No.7 40 --as bob")
+                    .replaceFirst("(?s).*(http\\S+#\\S+).*", "$1");
+
+            assertThat(network.fails("link pay " + link + " 40 --from steward --as alice"))
+                    .contains("nothing was sent", "made out to it");
+        }
+    }
+
+    @Test
+    void aPositionBeyondTheOrderIsRefusedAsThat(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("pay bob 5 --reference eggs --as alice");
+            assertThat(List.of("reference erase 999 --as alice", "outcome 999"))
+                    .allSatisfy(line -> assertThat(network.fails(line)).contains("the order ends at position 1"));
+            network.succeeds("reference erase 1 --as alice");
+        }
+    }
+
+    @Test
     void aNegativeNumberIsRefusedAtOnce(@TempDir Path folder) {
         assertThat(List.of("poll show 1 -1", "poll roll 1 --coop -1 --as alice"))
                 .allMatch(
