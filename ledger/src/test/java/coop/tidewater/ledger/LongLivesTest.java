@@ -67,7 +67,12 @@ class LongLivesTest {
             if (height >= BLOCKS / 2 && height % 50 == 0 && ledger.roster().version() < Version.newest()) {
                 life.propose(new Change.Upgrade(Version.newest(), 0));
             }
-            life.nextRound().applyTo(ledger);
+            List<StateSummary.Extent> before = allButHistoryOf(ledger);
+            if (life.nextRound().applyTo(ledger).size() == 0) {
+                assertThat(allButHistoryOf(ledger))
+                        .as("after block %d, which has no position", height)
+                        .isEqualTo(before);
+            }
             Block block = ledger.blocks(height, 1, Long.MAX_VALUE).getFirst();
             BlockBody.of(block)
                     .entries()
@@ -80,6 +85,14 @@ class LongLivesTest {
             }
         }
         note("ended in version " + ledger.roster().version());
+    }
+
+    private static List<StateSummary.Extent> allButHistoryOf(Ledger ledger) {
+        return StateTable.ALL.stream()
+                .filter(table ->
+                        !List.of(StateTable.PERIODS, StateTable.SEALING).contains(table))
+                .map(ledger.books().state().certifiedSummary()::extentOf)
+                .toList();
     }
 
     private void checkTheBooks(Ledger ledger) {

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Role;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one key can always do, and what it cannot do alone. */
 class ObjectionsTest {
@@ -96,7 +96,6 @@ class ObjectionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-76: a stall takes no position (attack7-4)", withExceptions = AssertionError.class)
     void anAccountThatAStallHasChangedIsAtAnotherPosition() {
         Town real = Town.real(Version.THIRD);
         Ledger stalled = stalledDuringATheft(real, DELAY.toMillis());
@@ -105,6 +104,31 @@ class ObjectionsTest {
         real.order(stalled);
 
         assertThat(stalled.applied().position()).isGreaterThan(before);
+    }
+
+    @Test
+    void thatPositionIsNoRestartForWhoeverReplaysIt() {
+        Town real = Town.real(Version.THIRD);
+        Ledger stalled = stalledDuringATheft(real, DELAY.toMillis());
+        assertThat(real.order(stalled).size()).isOne();
+        Ledger follower = real.open();
+
+        for (Block block : stalled.blocks(1, 3, Long.MAX_VALUE)) {
+            follower.replay(block);
+            follower.certify(block.certified());
+        }
+
+        assertThat(follower.applied()).isEqualTo(stalled.applied());
+        assertThat(follower.applied().isRestart()).isFalse();
+    }
+
+    @Test
+    void aStallThatChangesNothingOrEndsWithAnActionTakesNoPosition() {
+        Town real = Town.real(Version.THIRD);
+        Ledger stalled = stalledDuringATheft(real, DELAY.toMillis());
+
+        assertThat(real.order(real.open()).size()).isZero();
+        assertThat(real.order(stalled, real.action(OWNER, HALT)).size()).isOne();
     }
 
     private static Ledger stalledDuringATheft(Town town, long millis) {

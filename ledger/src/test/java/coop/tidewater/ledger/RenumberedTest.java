@@ -57,6 +57,13 @@ class RenumberedTest {
     }
 
     @Test
+    void whileBlockTimeStandsStillANewActionStillNamesWhatIsNew() {
+        Ledger ledger = rescued();
+
+        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
+    }
+
+    @Test
     void norAfterASecondRescue() {
         Ledger ledger = rescued();
         town.pass(MINUTE_MILLIS);

@@ -102,7 +102,7 @@ public final class Words {
                                 payment.reference().isEmpty() ? "" : " for \"" + harmless(payment.reference()) + "\"",
                                 payment.row() + 1,
                                 harmless(payment.run()));
-            case Ruling ruling when ruling.isRestart() -> "is restarted by its operators";
+            case Ruling ruling when ruling.namesNobody() -> "goes on after a rescue or a stall";
             case Ruling ruling -> "convicts the nodes " + ruling.convicted() + " and suspends " + ruling.suspended();
         };
     }

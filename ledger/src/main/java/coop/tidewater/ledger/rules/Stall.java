@@ -12,18 +12,21 @@ public final class Stall {
 
     private Stall() {}
 
-    /** Comes before a block's actions. */
-    public static void putOffDelays(Records records, long lastMillis, long timeMillis) {
+    /** Comes before a block's actions, and says whether it has changed any account. */
+    public static boolean putOffDelays(Records records, long lastMillis, long timeMillis) {
         long gapMillis = timeMillis - lastMillis;
         if (gapMillis <= LONGEST_GAP_MILLIS || !records.isSince(Version.THIRD)) {
-            return;
+            return false;
         }
         Records.Array<Account> accounts = records.accounts();
+        boolean hasChanged = false;
         for (long number = 0; number < accounts.count(); number++) {
             if (hasDelayAt(lastMillis, accounts.peek(number))) {
                 accounts.change(number, account -> account.withAccess(putOff(account.accessAt(lastMillis), gapMillis)));
+                hasChanged = true;
             }
         }
+        return hasChanged;
     }
 
     /** An invitation lapses when it was said to. */

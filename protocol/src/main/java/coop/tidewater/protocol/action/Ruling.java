@@ -22,7 +22,12 @@ public record Ruling(long height, List<Integer> convicted, List<Integer> suspend
         return new Ruling(height, List.of(), List.of());
     }
 
-    public boolean isRestart() {
+    /** Gives a position to a block that has only put delays off. Such a block ends no epoch, which tells it from a restart. */
+    public static Ruling stall(long height) {
+        return new Ruling(height, List.of(), List.of());
+    }
+
+    public boolean namesNobody() {
         return convicted.isEmpty() && suspended.isEmpty();
     }
 
