@@ -57,13 +57,6 @@ class RenumberedTest {
     }
 
     @Test
-    void whileBlockTimeStandsStillANewActionStillNamesWhatIsNew() {
-        Ledger ledger = rescued();
-
-        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
-    }
-
-    @Test
     void norAfterASecondRescue() {
         Ledger ledger = rescued();
         town.pass(MINUTE_MILLIS);
@@ -115,6 +108,23 @@ class RenumberedTest {
 
         assertThat(verdictsOn(operations, town.nowMillis() + 5 * MINUTE_MILLIS, ledger))
                 .containsOnly(Verdict.DONE);
+    }
+
+    @Test
+    void whileBlockTimeStandsStillANewActionStillNamesWhatIsNew() {
+        Ledger ledger = rescued();
+
+        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
+    }
+
+    @Test
+    void butOneFromBetweenTwoSuchRescuesDoesNot() {
+        Ledger ledger = rescued();
+        long expiryMillis = town.nowMillis() + Restart.LONGEST_LIFE.toMillis() + MINUTE_MILLIS;
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+
+        assertThat(verdictsOn(onNewThings("erin", ledger), expiryMillis, ledger))
+                .doesNotContain(Verdict.DONE);
     }
 
     private void assertOnlyNewActionsCanDo(List<Operation> operations, Ledger ledger) {

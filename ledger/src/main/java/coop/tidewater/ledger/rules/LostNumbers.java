@@ -73,7 +73,7 @@ public final class LostNumbers {
             return rule.get();
         }
         return recent.entrySet().stream()
-                .filter(restart -> restart.getValue().mayFollow(action))
+                .filter(restart -> restart.getValue().mayFollow(action, recent.size() > 1))
                 .flatMap(restart -> refusalOf(new Named(action), restart.getKey(), restart.getValue()).stream())
                 .findFirst()
                 .map(Outcome::of)

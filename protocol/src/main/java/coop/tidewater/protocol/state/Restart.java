@@ -32,10 +32,14 @@ public record Restart(long timeMillis, boolean hasResumed, long accounts, long s
         return new Restart(blockMillis, true, accounts, spaces, posts, proposals);
     }
 
-    /** Whether the action may have been signed before the rescue, going by its expiry. */
-    public boolean mayFollow(Action action) {
+    /**
+     * Whether the action may have been signed before the rescue, going by its expiry.
+     *
+     * @param isOneOfSeveral actions from between two rescues live longer, so their expiry tells nothing until block time has moved
+     */
+    public boolean mayFollow(Action action, boolean isOneOfSeveral) {
         return action.expiryMillis() != Action.NO_EXPIRY
-                && (!hasResumed || action.expiryMillis() - LONGEST_LIFE.toMillis() <= timeMillis);
+                && ((isOneOfSeveral && !hasResumed) || action.expiryMillis() - LONGEST_LIFE.toMillis() <= timeMillis);
     }
 
     public static Restart decode(Decoder in) {
