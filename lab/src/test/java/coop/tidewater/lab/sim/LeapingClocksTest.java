@@ -7,7 +7,6 @@ import coop.tidewater.replica.wire.Message;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeapingClocksTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3);
@@ -42,9 +41,6 @@ class LeapingClocksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-26: such a peer says what one with a leapt clock says",
-            withExceptions = AssertionError.class)
     void norOneThatHadRestartedIntoTheStall() {
         assertThat(blockSecondsAfter(withAPeerBehindItsLogFrom(4))).isBetween(SECONDS - 3L, SECONDS + 3L);
     }

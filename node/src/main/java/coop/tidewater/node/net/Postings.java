@@ -1,5 +1,6 @@
 package coop.tidewater.node.net;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
@@ -17,6 +18,10 @@ final class Postings {
         if (message instanceof CompactEvent event) {
             byte[] shortFrame = Link.frame(event::encodeInTheSameEpoch);
             postings.add(new Posting(peers, link -> link.write(event, shortFrame)));
+        } else if (message instanceof Message.Status status && status.witness() == Message.Witness.CLOCK_HAS_LEAPT) {
+            byte[] frame = Link.frame(status::encode);
+            byte[] olderFrame = Link.frame(status.withWitness(Message.Witness.BEHIND_ITS_LOG)::encode);
+            postings.add(new Posting(peers, link -> link.write(link.version() < Version.THIRD ? olderFrame : frame)));
         } else {
             add(peers, Link.frame(message::encode));
         }

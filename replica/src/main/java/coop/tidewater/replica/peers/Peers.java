@@ -298,10 +298,10 @@ public final class Peers {
                 peer -> hasItsBestHeight(peer) && peer.listening != Message.Listening.NO && peer.height >= height);
     }
 
-    /** For a node that is hindered itself: whether those that are may all be faulty, and the others make a supermajority with it. */
-    public boolean areFewHindered() {
-        return count(seated, peer -> peer.witness == Message.Witness.BEHIND_ITS_LOG) < roster.tolerated()
-                && count(seated, peer -> peer.witness == Message.Witness.YES) + 1 >= roster.supermajority();
+    /** For a node whose own has: whether those may all be faulty, and the others make a supermajority with it. */
+    public boolean haveFewClocksLeapt() {
+        int leapt = count(seated, peer -> peer.witness == Message.Witness.CLOCK_HAS_LEAPT);
+        return leapt < roster.tolerated() && count(seated, Peer::isWitness) - leapt + 1 >= roster.supermajority();
     }
 
     private static boolean hasItsBestHeight(Peer peer) {
