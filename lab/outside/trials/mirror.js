@@ -76,7 +76,7 @@ const changeOf = ({ flow, amount }) => ({ [PAID]: -amount, [RECEIVED]: amount, [
 export const checks = {
   *"a mirror's lines and balances are those of its position"(history) {
     const books = new Books(history.order);
-    const restarts = history.chain.filter(({ rulingId, ruledAgainst }) => rulingId && ruledAgainst.length === 0);
+    const restarts = history.chain.filter(({ nextRoster, rulingId, ruledAgainst }) => nextRoster && rulingId && ruledAgainst.length === 0);
     for (const { at, position, isWhole, accounts, lines } of history.isWhole ? history.all('mirrored') : []) {
       // Until it has heard of a rescue, it may hold what that gave up.
       if (position > history.position || (!isWhole && restarts.some((restart) => position >= restart.position))) continue;

@@ -60,7 +60,7 @@ final class Ordering {
                     .filter(event -> held.placedOf(event.creator()) == null && creators.add(event.creator()))
                     .forEachOrdered(events::add);
         });
-        return new OrderedRound(round, timeMillisWith(events), List.copyOf(events));
+        return new OrderedRound(round, timeMillisWith(events), judge.event().timeMillis(), List.copyOf(events));
     }
 
     /** The same, and later rounds then leave those events out. */

@@ -27,7 +27,8 @@ record RoundActions(List<Action> all, BitSet deferred) {
     /** With more than this in a block, fetching at admission may have fallen behind, and the applier must not read page after page. */
     private static final int MANY_TOUCHES = 1_500;
 
-    static RoundActions of(List<CheckedEvent> events, State state, BlockHeader last, long timeMillis) {
+    static RoundActions of(
+            List<CheckedEvent> events, State state, BlockHeader last, long timeMillis, long judgeMillis) {
         var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis, state.version());
         var actions = new ArrayList<Action>();
         events.forEach(event -> actions.addAll(event.actions()));
@@ -40,7 +41,7 @@ record RoundActions(List<Action> all, BitSet deferred) {
         }
         BitSet deferred = rationed.deferred();
         if (state.isSince(Version.THIRD)) {
-            deferLateBallots(events, new LateBallots(state, timeMillis), deferred);
+            deferLateBallots(events, new LateBallots(state, timeMillis, judgeMillis), deferred);
         }
         return new RoundActions(actions, deferred);
     }

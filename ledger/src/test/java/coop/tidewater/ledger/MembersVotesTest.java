@@ -88,10 +88,23 @@ class MembersVotesTest {
     }
 
     @Test
+    void norIfItsCarriersClockStoodStill() {
+        Action ballot = ballotInANewPoll();
+        town.pass(HOUR_MILLIS - 20_000);
+
+        orderJudgedLater(ballot, 20_000);
+        town.pass(20_000);
+        town.order(ledger, ballot);
+
+        assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
+                .isEqualTo(Verdict.POLL_CLOSED);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "bug-core2-1: only its carrier's clock shows that it is late",
             withExceptions = AssertionError.class)
-    void norIfItsCarrierLiesAboutTheTime() {
+    void norIfItsCarrierLiesAndTheStallBeganJustBeforeTheClose() {
         assertThat(verdictOnABallotAfterTheClose(5_000)).isEqualTo(Verdict.POLL_CLOSED);
     }
 
@@ -105,6 +118,33 @@ class MembersVotesTest {
 
         assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
                 .isEqualTo(DONE);
+    }
+
+    @Test
+    void lyingJudgesCanDelayABallotButNotMakeItLate() {
+        Action ballot = ballotInANewPoll();
+
+        orderJudgedLater(ballot, HOUR_MILLIS);
+        assertThat(ledger.receipt(ballot.id())).isEmpty();
+        town.pass(HOUR_MILLIS - 19_999);
+        orderJudgedLater(ballot, HOUR_MILLIS);
+
+        assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
+                .isEqualTo(DONE);
+        Ledger follower = town.open();
+        ledger.blocks(1, 10, Long.MAX_VALUE).forEach(follower::replay);
+        assertThat(follower.applied()).as("a replay needs no judge").isEqualTo(ledger.applied());
+    }
+
+    /** After a forecast of the same events under another judge. */
+    private void orderJudgedLater(Action action, long millis) {
+        long round = ledger.applied().nextRound();
+        long nowMillis = town.nowMillis();
+        var events =
+                List.of(CheckedEvent.of(town.event(ledger.committee(), 0, round, action.toItem()), ledger.committee()));
+        ledger.prepare(0, round, nowMillis, nowMillis, events);
+        ledger.certify(Town.certified(
+                ledger.apply(0, round, nowMillis, nowMillis + millis, events).orElseThrow()));
     }
 
     private Verdict verdictOnABallotAfterTheClose(long backdatedMillis) {

@@ -93,7 +93,7 @@ class OverlappedBlocksTest {
                 begun.add(overlapping.begin(block));
             } else if (round < BLOCKS) {
                 begun.add(overlapping
-                        .begin(0, round, timeOf(round), rounds.get(round))
+                        .begin(0, round, timeOf(round), 0, rounds.get(round))
                         .orElseThrow());
             }
             if (round > 0) {

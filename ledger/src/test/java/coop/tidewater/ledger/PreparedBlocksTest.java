@@ -85,7 +85,7 @@ class PreparedBlocksTest {
             Collections.shuffle(actions, random);
         }
         var event = new CheckedEvent(kind > 1 ? OTHER_EVENT : Hash.ZERO, 0, actions, List.of());
-        ledger.prepare(0, round, step.timeMillis() + (kind == 1 ? 1 : 0), List.of(event));
+        ledger.prepare(0, round, step.timeMillis() + (kind == 1 ? 1 : 0), 0, List.of(event));
     }
 
     @Test
@@ -103,13 +103,13 @@ class PreparedBlocksTest {
         List<CheckedEvent> events = List.of(new CheckedEvent(OTHER_EVENT, 0, List.of(enactment), List.of()));
         Committee committee = ledger.committee();
 
-        ledger.prepare(0, ledger.applied().nextRound(), town.nowMillis(), events);
+        ledger.prepare(0, ledger.applied().nextRound(), town.nowMillis(), 0, events);
         assertThat(ledger.committee()).isEqualTo(committee);
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> ledger.uncertifiedBody(ledger.applied().height() + 1));
         assertThat(town.apply(ledger, List.of()).nextRoster()).isEqualTo(committee.roster());
 
-        ledger.prepare(0, ledger.applied().nextRound(), town.nowMillis(), events);
+        ledger.prepare(0, ledger.applied().nextRound(), town.nowMillis(), 0, events);
         assertThat(town.apply(ledger, events).header().endsEpoch()).isTrue();
         assertThat(ledger.committee().roster().size()).isEqualTo(4);
     }

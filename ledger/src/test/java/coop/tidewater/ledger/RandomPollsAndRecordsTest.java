@@ -252,6 +252,7 @@ class RandomPollsAndRecordsTest {
                 0,
                 ledger.applied().nextRound(),
                 town.nowMillis() + 1_000,
+                0,
                 List.of(new CheckedEvent(Hash.ZERO, 0, actions.reversed(), List.of())));
         Applied block = town.applyUnchecked(ledger, actions);
         ledger.certify(Town.certified(block));

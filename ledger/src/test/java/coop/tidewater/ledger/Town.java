@@ -292,7 +292,7 @@ final class Town {
             // Version 1's rules are in another module. Today's convert its state, and count the vote for the move.
             return ledger.books()
                     .chain()
-                    .begin(last.nextEpoch(), last.nextRound(), timeMillis, events)
+                    .begin(last.nextEpoch(), last.nextRound(), timeMillis, 0, events)
                     .orElseThrow()
                     .finish();
         }

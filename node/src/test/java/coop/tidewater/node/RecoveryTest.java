@@ -405,7 +405,7 @@ class RecoveryTest {
         startInProcess(2, altering("apply", arguments -> {
             var round = (OrderedRound) arguments[1];
             if (!round.events().isEmpty() && dropsARound.getAndSet(false)) {
-                arguments[1] = new OrderedRound(round.round(), round.timeMillis(), List.of());
+                arguments[1] = new OrderedRound(round.round(), round.timeMillis(), round.judgeMillis(), List.of());
             }
         }));
         payThrough(2);
@@ -436,7 +436,7 @@ class RecoveryTest {
         network.start(0, 1, 3);
         startInProcess(2, altering("apply", arguments -> {
             var round = (OrderedRound) arguments[1];
-            arguments[1] = new OrderedRound(round.round(), round.timeMillis(), List.of());
+            arguments[1] = new OrderedRound(round.round(), round.timeMillis(), round.judgeMillis(), List.of());
         }));
 
         while (filesOf(2, "evidence-").size() < RepairLimit.MAX_IN_A_ROW) {

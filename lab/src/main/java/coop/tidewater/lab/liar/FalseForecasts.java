@@ -24,6 +24,7 @@ final class FalseForecasts {
         return new OrderedRound(
                 likely.round(),
                 likely.timeMillis() + 1,
+                likely.judgeMillis(),
                 likely.events().stream().filter(_ -> random.nextInt(4) > 0).toList());
     }
 }

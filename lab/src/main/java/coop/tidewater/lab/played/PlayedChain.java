@@ -56,7 +56,8 @@ final class PlayedChain {
             List<CheckedEvent> events = round.events().stream()
                     .map(event -> CheckedEvent.of(event, committee, _ -> true))
                     .toList();
-            BlockHeader header = ledger.apply(roster.epoch(), round.round(), round.timeMillis(), events)
+            BlockHeader header = ledger.apply(
+                            roster.epoch(), round.round(), round.timeMillis(), round.judgeMillis(), events)
                     .orElseThrow()
                     .header();
             signer.after(journeyMillis, () -> sign(header));

@@ -60,7 +60,7 @@ record LiveEngine(Ledger ledger) implements Engine {
             List<CheckedEvent> checked = round.events().stream()
                     .map(event -> CheckedEvent.of(event, committee))
                     .toList();
-            ledger.apply(committee.id().number(), round.round(), round.timeMillis(), checked)
+            ledger.apply(committee.id().number(), round.round(), round.timeMillis(), round.judgeMillis(), checked)
                     .ifPresent(applied -> blocks.add(applied.header()));
         }
         return blocks;

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.host;
 
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.event.Item;
 
 /**
@@ -30,6 +32,11 @@ public record IncomingAction(
     public IncomingAction(
             Item item, int payments, long account, int coop, long coopWeight, boolean isRepeat, long waitedMillis) {
         this(item, payments, account, coop, coopWeight, isRepeat, false, waitedMillis);
+    }
+
+    /** Whether the ledger may put it off through no fault of its carrier: a batch if there are too many, or a ballot by the judge's clock. */
+    public boolean mayBePutOff() {
+        return payments > 0 || Action.of(item.bytes()).operation() instanceof Operation.CastBallot;
     }
 
     public long cost() {

@@ -105,7 +105,7 @@ class BlockSyncTest {
                 Payload.of(Collections.nCopies(Tuning.LONG_ROUND_ITEMS, new Item(new byte[] {1}))),
                 _ -> Signature.of(new byte[Signature.BYTES]));
         certifier.recovered(List.of(event));
-        certifier.ordered(new OrderedRound(round, 0, List.of(event)));
+        certifier.ordered(new OrderedRound(round, 0, 0, List.of(event)));
     }
 
     /** The link carries eleven of these blocks in a round trip, so it takes 55 at least. */

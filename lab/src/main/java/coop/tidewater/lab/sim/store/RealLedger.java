@@ -232,7 +232,11 @@ public final class RealLedger implements NodeLedger {
         boolean isMisled =
                 likely.timeMillis() % ROUNDS_PER_WRONG_FORECAST == cadence.blocksPerSync() % ROUNDS_PER_WRONG_FORECAST;
         ledger.prepare(
-                committee.id().number(), likely.round(), likely.timeMillis(), isMisled ? events.reversed() : events);
+                committee.id().number(),
+                likely.round(),
+                likely.timeMillis(),
+                likely.judgeMillis(),
+                isMisled ? events.reversed() : events);
     }
 
     private List<CheckedEvent> checked(Committee committee, OrderedRound round) {
@@ -244,7 +248,7 @@ public final class RealLedger implements NodeLedger {
     @Override
     public Optional<Head> apply(Committee committee, OrderedRound round) {
         List<CheckedEvent> events = checked(committee, round);
-        return ledger.apply(committee.id().number(), round.round(), round.timeMillis(), events)
+        return ledger.apply(committee.id().number(), round.round(), round.timeMillis(), round.judgeMillis(), events)
                 .map(RealLedger::headOf);
     }
 
