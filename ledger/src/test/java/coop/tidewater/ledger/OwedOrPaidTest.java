@@ -494,6 +494,49 @@ class OwedOrPaidTest {
                 .containsExactly(ALREADY_PAID, DONE, ALREADY_PAID);
     }
 
+    @Test
+    void norOfTheNameOfTheInvoiceThatItPays() {
+        dropSomeInVersion2();
+        bill(LANDLORD, TENANT, "No. 50", 4);
+        bill(LANDLORD, TENANT, "No. 50 (checked)", 4);
+        becomeTreasury();
+
+        assertThat(byOfficers(new Operation.PayRequest(LANDLORD, 4, "No. 50 (checked)", town.nowMillis() / 1000), 0))
+                .isEqualTo(DONE);
+        assertThat(owedToLandlord().values()).extracting(Claim::name).containsExactly("No. 50 (checked)");
+    }
+
+    @Test
+    void anApprovalEndsWithTheMonthThatItWasFor() {
+        rentAsTreasury();
+        var payment = new Operation.PayRequest(LANDLORD, 30, "rent", 0);
+        assertThat(perform(5, new Operation.PayFrom(TENANT, payment, 30))).isEqualTo(Verdict.APPROVED);
+        assertThat(collect(30, JANUARY)).isEqualTo(DONE);
+        perform(5, new Operation.Vote(TENANT, new Motion.Cancel("Rent")));
+        passUntil(JANUARY + 1);
+
+        assertThat(perform(6, new Operation.PayFrom(TENANT, payment, 0))).isEqualTo(Verdict.APPROVED);
+        assertThat(received()).isEqualTo(30);
+    }
+
+    @Test
+    void andWithAnInvoiceThatAnotherHasPaid() {
+        becomeTreasury();
+        bill(LANDLORD, TENANT, "No. 7", 30);
+        var payment = new Operation.PayRequest(LANDLORD, 30, "No. 7", 0);
+        var other = new Operation.PayFrom(TENANT, new Operation.PayRequest(LANDLORD, 30, "No. 8", 0), 0);
+        perform(5, new Operation.PayFrom(TENANT, payment, 30));
+        perform(5, other);
+        var code = new ClaimCode(
+                TENANT, owedToLandlord().values().iterator().next().secret());
+        assertThat(perform(9, new Operation.PayRequest(LANDLORD, 30, "No. 7", code.asMade())))
+                .isEqualTo(DONE);
+        passDays(Claim.KEPT_DAYS + 1);
+
+        assertThat(List.of(perform(6, new Operation.PayFrom(TENANT, payment, 0)), perform(6, other)))
+                .containsExactly(Verdict.APPROVED, DONE);
+    }
+
     private Verdict byNewRequest(String reference) {
         return perform(TENANT, new Operation.PayRequest(LANDLORD, 1, reference, town.nowMillis() / 1000));
     }

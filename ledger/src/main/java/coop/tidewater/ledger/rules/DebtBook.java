@@ -5,6 +5,7 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
@@ -54,6 +55,7 @@ final class DebtBook {
     private Collected collected;
     private boolean hasSettledAMonth;
     private boolean hasSettledTooMany;
+    private boolean hasEndedApprovals;
 
     /** Opens the books of one block. */
     record Opener(Records records, ClaimBook claims, AccessRules accessRules, long timeMillis) {
@@ -167,6 +169,7 @@ final class DebtBook {
             return;
         }
         ofName.remove(key);
+        endApprovalsOf(creditor, claim.name());
         if (key.isOfRent()) {
             hasSettledAMonth = true;
             hasSettledTooMany |= !collected.hasRoomIn(key.month()) && Months.isOpen(key.month(), timeMillis);
@@ -185,6 +188,27 @@ final class DebtBook {
                                         : each);
                     });
         }
+    }
+
+    /** For a debt that is settled. An officer's approval of paying it would stay, and one day help another to pay it again. */
+    void endApprovalsOf(long creditor, String name) {
+        if (isVersion2) {
+            return;
+        }
+        for (Access.Vote vote : access.votes()) {
+            if (vote.motion() instanceof Motion.Pay pay
+                    && pay.recipient() == creditor
+                    && names(pay.reference(), name)) {
+                access = access.withoutVotesFor(pay);
+                hasEndedApprovals = true;
+            }
+        }
+    }
+
+    private boolean names(String reference, String name) {
+        return Stream.of(name, ClaimReference.of(name))
+                .map(this::fold)
+                .anyMatch(plain -> List.of(plain, plain + PaymentName.CHECKED).contains(fold(reference)));
     }
 
     private void passOver(Mandate.Monthly rent, ClaimKey key, Claim owed) {
@@ -246,6 +270,8 @@ final class DebtBook {
         noted.forEach((place, claim) -> claims.put(place.creditor, place.key, claim));
         if (hasSettledAMonth) {
             accounts.change(debtor, paid -> paid.withCollected(collected));
+        }
+        if (hasSettledAMonth || hasEndedApprovals) {
             accessRules.store(debtor, access);
         }
     }

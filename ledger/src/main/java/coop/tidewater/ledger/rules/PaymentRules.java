@@ -139,6 +139,11 @@ final class PaymentRules {
         Verdict verdict = move(payer, request.recipient(), request.amount(), true);
         if (verdict == Verdict.DONE) {
             debts.claims().put(request.recipient(), key, invoice.withPayment(request.amount()));
+            if (request.amount() == invoice.left() && code.debtor() != ClaimKey.ANYBODY) {
+                DebtBook book = debts.of(code.debtor());
+                book.endApprovalsOf(request.recipient(), invoice.name());
+                book.save();
+            }
         }
         return verdict;
     }
@@ -249,9 +254,20 @@ final class PaymentRules {
             return verdict == Verdict.DONE ? Verdict.APPROVED : verdict;
         }
         DebtBook book = debts.of(asked.treasury(), access);
-        Verdict verdict = pay(asked.treasury(), book, asked.invoice().transfer(), isOnlyForAClaim);
+        Verdict verdict = pay(
+                asked.treasury(), book, asMeant(asked.invoice().transfer(), book, isOnlyForAClaim), isOnlyForAClaim);
         // The access does not grow, so this cannot fail.
         return verdict == Verdict.DONE ? accessRules.store(asked.treasury(), book.access()) : verdict;
+    }
+
+    /** "No. 7 (checked)" pays what is owed as "No. 7". A claim with that very name catches only a payment that says it is for a claim. */
+    private Operation.Transfer asMeant(Operation.Transfer payment, DebtBook book, boolean isOnlyForAClaim) {
+        if (isVersion2 || !PaymentName.isChecked(payment.reference()) || (isOnlyForAClaim && book.awaits(payment))) {
+            return payment;
+        }
+        var plain = new Operation.Transfer(
+                payment.recipient(), payment.amount(), PaymentName.withoutChecked(payment.reference()));
+        return book.awaits(plain) ? plain : payment;
     }
 
     /** It skips the rows that it cannot pay for what their names stand for. A treasury pays nothing but what its officers have approved. */

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -10,6 +11,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.ShareReferences;
@@ -66,7 +68,8 @@ public record Touches(
             case Operation.Publish post ->
                 rolesOf(signer).settle(post.space()) ? List.of() : List.of(moreRoles(signer));
             case Operation.PayRequest request -> ofPaying(signer, request);
-            case Operation.PayFrom(long treasury, Operation.PayRequest invoice, long _) -> ofPaying(treasury, invoice);
+            case Operation.PayFrom(long treasury, Operation.PayRequest invoice, long _) ->
+                all(ofPaying(treasury, invoice).stream(), ofChecked(treasury, invoice));
             case Operation.PayBatch batch ->
                 all(
                         Stream.of(ofRun(signer, batch.run().name())),
@@ -160,6 +163,16 @@ public record Touches(
                                 .map(ClaimCode::debtor)
                                 .orElse(payer),
                         request.transfer()));
+    }
+
+    private Stream<Touch> ofChecked(long treasury, Operation.PayRequest request) {
+        if (version < Version.THIRD || !PaymentName.isChecked(request.reference())) {
+            return Stream.empty();
+        }
+        String plain = PaymentName.withoutChecked(request.reference());
+        return ofPaying(
+                treasury, new Operation.PayRequest(request.recipient(), request.amount(), plain, request.madeSecond()))
+                .stream();
     }
 
     private List<Touch> ofDeparture(Depart wanted, Account account) {
