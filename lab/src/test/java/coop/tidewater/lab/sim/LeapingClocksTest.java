@@ -6,6 +6,7 @@ import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.replica.wire.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class LeapingClocksTest {
@@ -71,6 +72,21 @@ class LeapingClocksTest {
         Script script = withOneDownAndOneAhead().during(13, SECONDS, aYearAhead(1));
 
         assertThat(blockSecondsAfter(script)).isBetween(11L, 14L);
+    }
+
+    @Test
+    void aPeerThatRestartsBesideThatNodeAnswersAgain() {
+        var answers = new AtomicBoolean();
+
+        blockSecondsAfter(withOneDownAndOneAhead()
+                .during(11, 12, new SimFault.Crash(List.of(1), false))
+                .during(
+                        SECONDS - 1,
+                        SECONDS - 1,
+                        new Moment(world -> answers.set(
+                                world.machines().get(1).progress().orElseThrow().isCurrent()))));
+
+        assertThat(answers).isTrue();
     }
 
     private static Script withOneDownAndOneAhead() {

@@ -18,7 +18,7 @@ final class Postings {
         if (message instanceof CompactEvent event) {
             byte[] shortFrame = Link.frame(event::encodeInTheSameEpoch);
             postings.add(new Posting(peers, link -> link.write(event, shortFrame)));
-        } else if (message instanceof Message.Status status && status.witness() == Message.Witness.CLOCK_HAS_LEAPT) {
+        } else if (message instanceof Message.Status status && status.witness().hasALeaptClock()) {
             byte[] frame = Link.frame(status::encode);
             byte[] olderFrame = Link.frame(status.withWitness(Message.Witness.BEHIND_ITS_LOG)::encode);
             postings.add(new Posting(peers, link -> link.write(link.version() < Version.THIRD ? olderFrame : frame)));

@@ -63,7 +63,8 @@ public final class ClockDoubt {
 
     /** To be called before each event while it is raised. The pause lets peers whose clocks have leapt too say so first. */
     public boolean allowsAnEvent(boolean areFewInDoubt, long roundAgeMillis) {
-        isNeeded |= areFewInDoubt && Math.min(roundAgeMillis, clock.nowMillis() - raisedMillis) > STALL_MILLIS;
+        isNeeded = areFewInDoubt
+                && (isNeeded || Math.min(roundAgeMillis, clock.nowMillis() - raisedMillis) > STALL_MILLIS);
         return isNeeded;
     }
 

@@ -291,21 +291,25 @@ public final class Peers {
                 >= counted.supermajority();
     }
 
-    /** How many peers know what they have signed, are not behind their logs, listen to events, and claim that height at least. */
+    /** How many peers know what they have signed, are not behind their logs, trust their clocks, listen to events, and claim that height at least. */
     public int signersFrom(long height) {
         return count(
                 counted(),
-                peer -> hasItsBestHeight(peer) && peer.listening != Message.Listening.NO && peer.height >= height);
+                peer -> hasItsBestHeight(peer)
+                        && !peer.witness.hasALeaptClock()
+                        && peer.listening != Message.Listening.NO
+                        && peer.height >= height);
     }
 
     /** For a node whose own has: whether those may all be faulty, and the others make a supermajority with it. */
     public boolean haveFewClocksLeapt() {
-        int leapt = count(seated, peer -> peer.witness == Message.Witness.CLOCK_HAS_LEAPT);
+        int leapt = count(seated, peer -> peer.witness.hasALeaptClock());
         return leapt < roster.tolerated() && count(seated, Peer::isWitness) - leapt + 1 >= roster.supermajority();
     }
 
     private static boolean hasItsBestHeight(Peer peer) {
-        return peer.witness == Message.Witness.YES && peer.height >= 0;
+        return (peer.witness == Message.Witness.YES || peer.witness == Message.Witness.CLOCK_HAS_LEAPT)
+                && peer.height >= 0;
     }
 
     public void sweep() {
