@@ -20,7 +20,7 @@ export class Claims {
   #settleMonth;
   #settle;
 
-  /** The first gives the monthly payment of a debtor, a creditor and a name. The second is told of each month that is paid or forgiven, and the third of any such claim. */
+  /** The first gives the monthly payment of a debtor, a creditor and a name. The second is told of each month that is paid or forgiven, and the third of any claim that ends. */
   constructor(mandateOf, settleMonth, settle) {
     [this.#mandateOf, this.#settleMonth, this.#settle] = [mandateOf, settleMonth, settle];
   }
@@ -123,7 +123,7 @@ export class Claims {
 
   write(claim) {
     this.#slots(claim).set(claim.slot, claim);
-    if (leftOf(claim) === 0) this.#settle(claim);
+    if (!isOpen(claim)) this.#settle(claim);
     if (claim.slot < FIRST_MONTH || isOpen(claim)) return;
     const mandate = this.#mandateOf(claim);
     // The recorder holds no mandate over the turn of a month.

@@ -537,6 +537,17 @@ class OwedOrPaidTest {
                 .containsExactly(Verdict.APPROVED, DONE);
     }
 
+    @Test
+    void orThatIsDeclined() {
+        becomeTreasury();
+        bill(LANDLORD, TENANT, "No. 7", 30);
+        var payment = new Operation.PayRequest(LANDLORD, 30, "No. 7", 0);
+        perform(5, new Operation.PayFrom(TENANT, payment, 30));
+        perform(5, new Operation.ChangeClaim(TENANT, ClaimChange.decline(LANDLORD, "No. 7", 30)));
+
+        assertThat(perform(6, new Operation.PayFrom(TENANT, payment, 0))).isEqualTo(Verdict.APPROVED);
+    }
+
     private Verdict byNewRequest(String reference) {
         return perform(TENANT, new Operation.PayRequest(LANDLORD, 1, reference, town.nowMillis() / 1000));
     }

@@ -70,6 +70,9 @@ final class ClaimRules {
                 : plan.verdict;
         if (verdict == Verdict.DONE) {
             plan.effect.run();
+            if (change.deed() == ClaimChange.Deed.DECLINE) {
+                debts.endApprovalsOf(number, change.party(), change.name());
+            }
         }
         return verdict;
     }

@@ -66,6 +66,13 @@ final class DebtBook {
         DebtBook of(long debtor, Access access) {
             return new DebtBook(this, debtor, access);
         }
+
+        /** For an invoice that ends without its debtor's book. */
+        void endApprovalsOf(long debtor, long creditor, String name) {
+            DebtBook book = of(debtor);
+            book.endApprovalsOf(creditor, name);
+            book.save();
+        }
     }
 
     private DebtBook(Opener opener, long debtor, Access access) {
@@ -190,8 +197,8 @@ final class DebtBook {
         }
     }
 
-    /** For a debt that is settled. An officer's approval of paying it would stay, and one day help another to pay it again. */
-    void endApprovalsOf(long creditor, String name) {
+    /** For a debt that has ended. An officer's approval of paying it would stay, and one day help another to pay it again. */
+    private void endApprovalsOf(long creditor, String name) {
         if (isVersion2) {
             return;
         }

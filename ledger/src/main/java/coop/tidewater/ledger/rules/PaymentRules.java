@@ -140,9 +140,7 @@ final class PaymentRules {
         if (verdict == Verdict.DONE) {
             debts.claims().put(request.recipient(), key, invoice.withPayment(request.amount()));
             if (request.amount() == invoice.left() && code.debtor() != ClaimKey.ANYBODY) {
-                DebtBook book = debts.of(code.debtor());
-                book.endApprovalsOf(request.recipient(), invoice.name());
-                book.save();
+                debts.endApprovalsOf(code.debtor(), request.recipient(), invoice.name());
             }
         }
         return verdict;
