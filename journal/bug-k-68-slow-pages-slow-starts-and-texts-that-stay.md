@@ -2,7 +2,7 @@
 
 **k-68. A page of 256 long texts takes over three minutes on full, thin links.** That page has 4 MB, and the peers of [history-15](history-15-long-texts-on-thin-links.md) spare 20 KB a second. That is 200 s for texts that do not compress. Only taking the link from receipts could shorten it, so nothing was changed.
 
-**k-94. An erased text stays in some places.** No code was tried for these. Only the record has a test, `SpaceRecordsTest.aDeletedValueLeaves…`, which is expected to fail.
+**k-94. An erased text stays in some places.** These were the first arguments, before [a fix was tried](bug-k-94-erased-texts-that-stay.md).
 
 | Where | Why it stays |
 |---|---|

@@ -10,7 +10,7 @@ The cost is a longer block at worst: by calculation 115,000 reads of wards with 
 
 ## Open
 
-The reasons below are arguments, and nothing was built.
+The reasons below were arguments. [k-92](bug-k-92-small-leaks.md) was tried later.
 
 | Id | What stays | Why | Expected to fail |
 |---|---|---|---|

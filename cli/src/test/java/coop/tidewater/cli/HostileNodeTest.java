@@ -9,6 +9,7 @@ import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Statement;
+import coop.tidewater.node.api.PageBundle;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node that is asked first must neither end a client, nor keep it from the honest ones. */
 @Timeout(300)
@@ -80,6 +82,36 @@ class HostileNodeTest {
             assertThat(network.succeeds("space find square"
                             + network.after("127.0.0.1:" + liar.getAddress().getPort())))
                     .contains("Town square");
+        } finally {
+            liar.stop(0);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-71-thefts: a host can tell a check from a visitor (k-72)",
+            withExceptions = AssertionError.class)
+    void aHostThatGivesOnlyBrowsersAnotherPageIsCaught() throws IOException {
+        HttpServer liar = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        liar.createContext("/v1", exchange -> exchange.sendResponseHeaders(404, -1));
+        for (PageBundle.Part part : PageBundle.Part.values()) {
+            liar.createContext("/" + part.path().replaceFirst("\\?.*", ""), exchange -> {
+                boolean isVisitor = String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent"))
+                        .startsWith("Mozilla");
+                byte[] file = isVisitor ? "<script>steal()</script>".getBytes(US_ASCII) : part.contents();
+                exchange.sendResponseHeaders(200, file.length);
+                exchange.getResponseBody().write(file);
+                exchange.close();
+            });
+        }
+        liar.start();
+        try {
+            String said = new Terminal(network.folder)
+                    .run(
+                            "net",
+                            "page check http://127.0.0.1:" + liar.getAddress().getPort())
+                    .output();
+            assertThat(said).doesNotContain("is the published one");
         } finally {
             liar.stop(0);
         }

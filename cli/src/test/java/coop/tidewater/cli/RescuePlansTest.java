@@ -961,6 +961,17 @@ class RescuePlansTest {
         runUntilItIsGone(lock, HONEST);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-94: the last operator to finish needs the plan",
+            withExceptions = AssertionError.class)
+    void norInTheSharedFolder() throws Exception {
+        without = "3";
+        rescueBy(BEST, STALE, EMPTIED);
+
+        assertThat(Files.readString(shared("plan"), ISO_8859_1).contains(POST)).isFalse();
+    }
+
     /** The missing disks turn up, and a day later the others go on in the epoch that had stopped. */
     @Test
     void norInThatOfARescueThatWasGivenUp() throws Exception {

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,21 @@ class SealedReferencesTest {
                             .flatMap(contents ->
                                     Stream.of("Order9", "Oncologist", "Plumber").filter(contents::contains)))
                     .containsOnly("Order9");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-92: the ledger compares names by unsalted marks",
+            withExceptions = AssertionError.class)
+    void aSealedPaymentConfirmsNoGuessAtAPlainName(@TempDir Path folder) throws IOException {
+        try (var town = new SmallNetwork(folder, true)) {
+            town.succeeds("claim invoice alice Clinic 10 --as bob");
+            String signed = town.succeeds("pay bob 5 --reference eggs --sign-only --as alice");
+            var sealed = (SealedTransfer)
+                    Action.of(HexFormat.of().parseHex(signed.strip())).operation();
+
+            assertThat(sealed.otherNames()).doesNotContain(ClaimKey.markOf("Clinic"));
         }
     }
 

@@ -15,6 +15,7 @@ import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
@@ -143,6 +144,11 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
                         ? Optional.of(record)
                         : read(whole).open(whole))
                 .flatMap(found -> found.roleIn(space));
+    }
+
+    /** Whether that is the record of a post of a full page, which this node need not hold. */
+    public boolean confirms(long post, Operation.Erase.Authorship proof) {
+        return books().state().certifiedPosts().confirms(post, proof);
     }
 
     /** Whether an action could still take a position, as far as the certified state shows. It checks no signature. */

@@ -2,7 +2,9 @@ package coop.tidewater.ledger.state;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
@@ -30,6 +32,19 @@ public final class CertifiedPosts {
     /** The certified root of a full page, even of one that is dropped. */
     public Hash pageRoot(long page, ArchiveSource archives) {
         return postReader.rootOf(lookUp(page), archives);
+    }
+
+    /** For a post of a full page. It needs only the roots that memory holds. */
+    public boolean confirms(long post, Operation.Erase.Authorship proof) {
+        PageLookup lookup = lookUp(post / Post.PER_PAGE);
+        int levels = lookup.isVolumes() ? Post.VOLUME_LEVELS : Post.PAGE_LEVELS;
+        return proof.path().size() >= levels
+                && Merkle.verifies(
+                        proof.record().leafHash(),
+                        post % (1L << levels),
+                        1L << levels,
+                        proof.path().subList(0, levels),
+                        lookup.root());
     }
 
     /** Whether the disk is known to have that page, with its texts. */

@@ -35,6 +35,7 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Submission;
@@ -51,6 +52,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -139,6 +141,45 @@ class PrivateDoorTest {
                         visitors.stream().map(pass -> "" + statusOf(path, pass)).collect(Collectors.joining(" ")))
                 .as(path)
                 .isEqualTo(expected));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-92: a roll is published, and has only persons",
+            withExceptions = AssertionError.class)
+    void aRollDoesNotTellItsMakerWhichAccountsAreTreasuries() {
+        done(EVE, new Operation.Vote(EVE, new Motion.Appoint(new Board(true, trustees(), 2, 0))));
+        done(ANN, new Operation.CreateSpace("sieve", true));
+        Stream.of(ANN, EVE)
+                .forEach(account -> done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(account), true)));
+
+        assertThat(Stream.of(0L, 1L)
+                        .map(roll -> clientOf(ANN, KEY)
+                                .read(new Query.OfEntry<>(Sorts.ROLLS, 1, roll), 0)
+                                .join()
+                                .value()
+                                .orElseThrow()
+                                .size())
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-k-92: who leaves knows the salt, and what it is stirred with",
+            withExceptions = AssertionError.class)
+    void aFormerMemberCannotWorkOutASpacesSalt() {
+        done(ANN, new Operation.CreateClosedSpace("board", false));
+        done(ANN, new Operation.Invite(1, BEN));
+        done(BEN, new Operation.Join(1));
+        var salt = new Query.OfEntry<>(Sorts.SALT, 1, true);
+        Encoder guess = new Encoder().varint(1);
+        clientOf(BEN, KEY).read(salt, 0).join().value().orElseThrow().encode(guess);
+        Action leaving = node.sign(BEN, new Operation.Leave(1));
+        node.order(List.of(leaving));
+        leaving.id().encode(guess);
+
+        assertThat(node.ledger.read(salt).open(salt).orElseThrow()).isNotEqualTo(Hash.of(guess));
     }
 
     @Test

@@ -39,6 +39,22 @@ class SpaceFeedTest extends WithAnArchive {
     }
 
     @Test
+    void aDroppedPostsErasureIsInNoOtherSpacesFeedUnlessItsProofIsFalse() throws IOException {
+        start(ScriptedNode.keepingLittle());
+        listTheArchive();
+        perform(new Operation.CreateSpace("garden", true));
+        var ofTheGarden = new Operation.Erase.Authorship(
+                new Post(GARDEN, 0, 0, Post.NONE, Hash.ZERO), Collections.nCopies(Post.PAGE_LEVELS, Hash.ZERO));
+        long unproved = perform(new Operation.Erase(0, Optional.of(ofTheGarden)));
+        postPages(2, Post.NONE);
+        attestAndDrop(caughtUp());
+        long proved = perform(client.erasureOf(7).join());
+
+        assertThat(feedOf(GARDEN, proved - 1)).isEmpty();
+        assertThat(feedOf(ScriptedNode.SQUARE, unproved - 1)).contains(unproved, proved);
+    }
+
+    @Test
     void andOfThoseThatTheNodeHasDropped() throws IOException {
         start(ScriptedNode.keepingLittle());
         listTheArchive();

@@ -32,7 +32,7 @@ public final class OpenBlock {
     /** No account or space will ever have so high a number, and a subject must leave room for an index beside it. */
     private static final long MAX_SUBJECT = 1 << 29;
 
-    /** The erasures of posts whose records this node does not hold. Every space's feed has them, so that none misses its own. */
+    /** The erasures of posts whose records this node neither holds nor can confirm. Every space's feed has them, so that none misses its own. */
     private static final long UNKNOWN_SPACE = -1;
 
     private final Block block;
@@ -128,7 +128,7 @@ public final class OpenBlock {
         return erasures;
     }
 
-    /** The record in an erasure's proof will not do, since the rules do not check a proof that they have no need of. */
+    /** The record in an erasure's proof must be checked, since the rules do not check a proof that they have no need of. */
     private long subjectOf(Operation.Erase erase) {
         var query = new Query.OfPostRecord(erase.post());
         try {
@@ -139,9 +139,9 @@ public final class OpenBlock {
         } catch (ArchivedException | NotHeldException _) {
             // A sealed reference's record names a payment's two parties, which no space's follower may learn.
             return erase.proof()
-                    .map(proof -> proof.record().space())
-                    .filter(space -> space >= Post.FIRST_MAILBOX)
-                    .map(OpenBlock::spaceAsSubject)
+                    .filter(proof ->
+                            proof.record().space() >= Post.FIRST_MAILBOX || ledger.confirms(erase.post(), proof))
+                    .map(proof -> spaceAsSubject(proof.record().space()))
                     .orElse(UNKNOWN_SPACE);
         }
     }
