@@ -146,7 +146,7 @@ class AbuseTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-86: a liar could have held it back (k-83)", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "bug-k-83: a liar could have held it back", withExceptions = AssertionError.class)
     void aPostThatExpiresOnItsWayCountsAgainstAQuota() {
         var post = Operation.Publish.unsalted(COMMONS, new byte[Post.MAX_TEXT_BYTES]);
         order(
