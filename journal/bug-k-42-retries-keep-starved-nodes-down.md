@@ -25,7 +25,7 @@ An earlier pair, with a first form of the fix and a simulation on the same cores
 
 **Cost, and the worse runs.** In an overload a gateway's reads now wait for its actions. In another set-up each node had a core and the runner two, at 8,000 and then 2,000 a second, and clients gave up after 45 s.
 Before, 13,370 reads were given up, and the load was not caught up with until second 85. With the first form that was second 60, but 68,972 reads were given up. A second, shorter run gave up 97,028, and 3,707 actions.
-There the runner itself had fallen behind with its retries, and left the answers in its sockets for seconds. A client that retries faster than it can read stays slow, whatever the node does.
+There the runner itself had fallen behind with its retries, and left the answers in its sockets for seconds. A client that retries faster than it can read stays slow, whatever the node does, since each copy is owed an answer. `RetryStormTest.andForTenSeconds` models such a gateway at the real door, and is expected to fail.
 
 **k-53 and k-99** were not rerun, since they take 16 to 32 cores. In [824](824-what-a-backlog-waits-for.md) the queue also stood at the doors, and most of the intake was for copies of applied actions, which is the second cause here.
 In [886](886-one-node-of-300-on-a-starved-host.md) the node had cores to spare and the runner called itself a bottleneck, as in the worse runs. Both stay open, and only [k-53](bug-k-53-a-receipt-for-each-copy.md) has a test.

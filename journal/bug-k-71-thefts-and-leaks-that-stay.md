@@ -6,6 +6,6 @@ All were known from earlier reviews and tests. What follows was reasoned, and no
 |---|---|---|
 | k-72 | Whoever serves the page can sign as the member | No fix is possible in the page, since that host would serve the fix too |
 | k-77 | A past roster's keys can certify a false history | No fix is possible for a client that knows only the genesis |
-| k-82 | Without TLS an eavesdropper reads along | A browser needs a certificate that a node cannot make for itself. The Java library could pin the node's key, which would be a new feature. Tying a pass to its first address would not stop an eavesdropper on the same network, and would stop a phone that changes its own. `PrivateDoorTest` has the expected failure |
+| k-82 | Without TLS an eavesdropper reads along | A browser needs a certificate that a node cannot make for itself. [Reusing a pass](bug-k-82-an-overheard-pass.md) is mended in part |
 
 **Who may do what.** `WhoMayActTest` tries 45 kinds of action in nine standings, with model-labelled expectations. They were written before its first run, from the manual, but after a reading of most of the rules, which settled the cells where the manual is silent. It found no hole. Two cells differed, where the ledger is stricter: a voter that has become a treasury can neither vote nor call an election. The manual now says so.

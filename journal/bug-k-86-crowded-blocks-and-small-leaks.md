@@ -1,6 +1,6 @@
 # k-86, k-83, k-92 and k-95: Crowded blocks, small leaks and nuisances
 
-**Found by** earlier reviews, by reading, and k-83 on real nodes.
+**Found by** earlier reviews, by reading, and k-83 on real nodes. [Pay runs](bug-k-86-pay-runs-crowded-out.md) and [k-83](bug-k-83-actions-carried-for-nothing.md) have their own entries.
 
 ## Mended
 
@@ -14,9 +14,7 @@ The reasons below were arguments. [k-92](bug-k-92-small-leaks.md) was tried late
 
 | Id | What stays | Why | Expected to fail |
 |---|---|---|---|
-| k-86 | Those co-ops delay others' pay runs | A batch for each co-op in each block is 600,000 rows a second, and nodes are sized for 250,000. Taking turns needs a queue in the state | `CrowdedBlocksTest` |
 | k-86 | A steward's accounts fill their co-op's line | Each sends what a member would | `BacklogTest` |
-| k-83 | Actions that take no position cost no quota | One that was signed to expire looks like an honest one that a liar has held back. Charging it would let one liar drain any account. Only the entry node knows, and it does count them | `AbuseTest` |
 | k-92 | A card shows when its account changes | Its proof has the hash of the rest. Cards would need a tree of their own | `CardsTest` |
 | k-92 | A roll's maker learns accounts' kinds | The roll is published, and leaves those kinds out | none |
 | k-92 | Spaces' feeds carry other spaces' erasures | Without the post's record, a node would otherwise leave an erased text in a mirror | none |

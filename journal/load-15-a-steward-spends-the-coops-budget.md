@@ -34,3 +34,5 @@ A first try gave this to every account, and failed two cases of `QuotasTest`: th
 ## Pay runs stay open
 
 Four accounts that spend the allowance for business send what four honest treasuries would, and a fifth cannot have more than the budget has left. Only a share that is reserved beforehand would help. Any account may become a treasury, so a share for a run of 5,000 rows would be 500 KB for each, or thirty times what an account costs now. A budget for a named treasury would be a new feature. `aFewCannotStopALargePayRun` is expected to fail.
+
+So are three more cases of that class: a few members take all the memory beyond the others' own shares, a space that all have left keeps its memory, and recruits stop long posts. No fix was built for these.
