@@ -4,7 +4,16 @@ Open. **Found by** the benchmarks ([824](824-what-a-backlog-waits-for.md)), whic
 
 **One cause that is left** after [k-42](bug-k-42-retries-keep-starved-nodes-down.md). While an action waits, each copy that its client sends is a request of its own, and gets a whole receipt. Copies are refused only on a connection that is behind.
 
-**No fix was tried.** One receipt could answer all of a connection's copies only if the clients' protocol said so.
+**Tried, and taken out** (`47548617`). A repeat that was not overdue got `outcome-unknown` at once, while an earlier copy on its connection was unanswered. The test below passed, and a real node gave one receipt for twelve repeats.
+
+But overloads were worse in five pairs of six. Four cold nodes and the runner shared three cores of a busy machine. The fixed client sent 4,000 actions a second for 15 s, and then 300. In the last three pairs both builds ran at once, at 1,800 and 150.
+
+| The p99, s | In turn | At once |
+|---|---|---|
+| Before | 26.5; 2.2; 22.2 | 21.9; 27.1; 52.4 |
+| With it, and the door's other fixes | 52.4; 24.8; 53.2 | 37.2; 22.7; 78.1 |
+
+That may be noise, since the runner was a bottleneck in all but one. But it gained nothing: it caught at most 2,500 requests of a run in turn, while millions were shed by k-42's rule, which comes first.
 
 **Test.** `RetryStormTest.aDozenCopiesOfEachActionCostLittleGoodput`, expected to fail. It has the real door in simulated time, where only writing a proof takes any. Twelve copies of each action take it thirteen times as long.
 That shows the mechanism, and not its share of the real loss. The slow start of 300 busy nodes after a stall has no test.

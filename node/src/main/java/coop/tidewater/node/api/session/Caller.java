@@ -54,10 +54,6 @@ public final class Caller implements Asker {
     private static final Problem SHED =
             new Problem(Problem.Code.OVERLOADED, "this connection asks for more than it can be sent");
 
-    /** Or each retry that joins a long queue would take its turn, and cost a receipt. */
-    private static final Problem ASKED_ALREADY =
-            new Problem(Problem.Code.OUTCOME_UNKNOWN, "an earlier copy on this connection has yet to be answered");
-
     private enum Phase {
         OPEN,
         /** It takes no more messages, and closes once it has its answers, or does not read them. */
@@ -193,8 +189,6 @@ public final class Caller implements Asker {
             boolean asRepeat = submit.isRepeat() && !ticket.isOverdue();
             if (asRepeat && (lanes.waitingRepeats() >= Source.Rank.MEMBER.window || isHoldingUpActions())) {
                 ticket.answer(SHED);
-            } else if (asRepeat && open.copiesOf(submit.action()) > 1) {
-                ticket.answer(ASKED_ALREADY);
             } else {
                 submittedMillis = door.clock.nowMillis();
                 lanes.addAction(ticket, asRepeat);

@@ -2,11 +2,8 @@ package coop.tidewater.node.api.session;
 
 import coop.tidewater.node.api.request.Ticket;
 import coop.tidewater.protocol.api.Request;
-import coop.tidewater.protocol.event.Item;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.Map;
 import java.util.Queue;
 
 /** One client's requests from their decoding to their answers, and the memory that they take. Only the I/O thread uses it. */
@@ -22,10 +19,6 @@ final class OpenRequests {
     record Arrived(Request.Tagged tagged, long arrivalNanos) {}
 
     private final Queue<Batch> batches = new ArrayDeque<>(1);
-
-    /** By their tags, which cost no hashing. If two actions share one, a repeat is told to ask again. */
-    private final Map<Long, Integer> copies = new HashMap<>();
-
     private int actions;
     private int reads;
     private long bytes;
@@ -62,16 +55,11 @@ final class OpenRequests {
         long own = REQUEST_BYTES + (ticket.visitor().holdsPass() ? PASS_BYTES : 0);
         if (ticket.request() instanceof Request.Submit submit) {
             actions += change;
-            copies.merge(submit.action().tag(), change, (old, more) -> old + more == 0 ? null : old + more);
             own += submit.action().bytes().length;
         } else {
             reads += change;
         }
         bytes += change * own;
-    }
-
-    int copiesOf(Item action) {
-        return copies.getOrDefault(action.tag(), 0);
     }
 
     int actions() {
