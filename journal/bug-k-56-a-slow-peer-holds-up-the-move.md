@@ -6,8 +6,10 @@ Found by reading, in [move-1](move-1-the-last-blocks-on-one-disk.md).
 
 **Cause.** A peer kept its turn for as long as its blocks were sound.
 
-**Fix.** A peer that takes over half a second for a block loses its turn. The block is kept, so a network in which all links are slow still moves.
+**The first fix** took the turn from a peer that needed over half a second. A liar could still take a minute for each turn, or just under half a second for each block.
 
-**Test.** `MoveTest.aPeerThatGivesThemSlowlyLosesItsTurn`.
+**Fix.** There are no turns. Each question goes to the peer that answered first last time, and to the one that has waited longest. Another joins after 0.5, 1, 2, 4 s and so on, and the first sound answer counts.
 
-**Cost.** 0.2 s more for each slow block. A liar can still take a minute for each turn that it gets, or half a second for each block.
+**Tests.** `MoveTest.aPeerThatGivesThemSlowlyLosesItsTurn` and `soDoesOneThatIsOnlyALittleSlow`.
+
+**Cost.** Those blocks are fetched twice, or more often on a slow link.

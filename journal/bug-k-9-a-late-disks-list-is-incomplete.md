@@ -9,4 +9,6 @@
 **Cost.** A node that catches up by blocks waits for syncs. At first there was one for each block. A tester of the fix read that a disk whose sync lasts as long as a round would then never catch up.
 So all fetched blocks whose certificates are waiting share one (`fetchedBlocksShareOneSync`). That hang was not run on real nodes.
 
-**Left.** A log of version 1 is still not read for the list.
+**A log of version 1** was not read for the list, since `LateDisk` knew only the live ledger. It now takes either version's `Engine`. `rescue finish` uses that, and so does a late disk's first start, once a peer has shown it a restart.
+That start runs the log on a copy, and then takes another, since a ledger cannot go back. If its ledger holds abandoned blocks too, those follow in a second file.
+`MoveTest.aLateDiskListsWhatOnlyItsLogOfVersion1Decides` has both ways.

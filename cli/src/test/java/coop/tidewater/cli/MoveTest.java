@@ -13,6 +13,7 @@ import coop.tidewater.node.Node;
 import coop.tidewater.node.Tap;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeFolder;
+import coop.tidewater.node.rescue.GivenUpBlocks;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
@@ -25,11 +26,13 @@ import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.Replica;
 import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes of version 1 that come to the move too early or too late, and moves that are cut short. */
 @Tag("long")
@@ -163,6 +167,46 @@ class MoveTest {
         assertThat(old.node(LAGGARD).outputFile()).content().contains("commons rescue given-up");
     }
 
+    /** Only the logs decide the last payment and the last post, and the others have lost theirs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateDiskListsWhatOnlyItsLogOfVersion1Decides(boolean finishes) throws Exception {
+        unpack(Moment.POWER_LOST);
+        for (int id = 0; id < LAGGARD; id++) {
+            Folders.delete(old.node(id).data().resolve("events"));
+        }
+        String offered = IntStream.range(0, LAGGARD)
+                .mapToObj(id -> rescue("offer", id, "").strip())
+                .toList()
+                .getFirst();
+        String said = rescue("plan", 0, " --without 3").strip();
+        String plan = " --plan" + said.substring(said.lastIndexOf(' '));
+        String epoch = " --without 3 --epoch" + offered.substring(offered.lastIndexOf(' '));
+        for (String step : List.of("endorse", "lock", "sign", "finish")) {
+            IntStream.range(0, LAGGARD).forEach(id -> rescue(step, id, plan + (step.equals("endorse") ? epoch : "")));
+        }
+
+        if (finishes) {
+            said = rescue("finish", LAGGARD, plan);
+        } else {
+            IntStream.range(0, LAGGARD).forEach(this::start);
+            startProcess(LAGGARD);
+            awaitOutput(LAGGARD, "INFO serving");
+            said = Files.readString(old.node(LAGGARD).outputFile());
+        }
+
+        assertThat(said).contains("rescue given-up");
+        Path file = Path.of(said.replaceFirst("(?s).*rescue given-up (\\S+).*", "$1"));
+        var listed = new ArrayList<GivenUpBlocks.Entry>();
+        try (InputStream in = Files.newInputStream(file)) {
+            GivenUpBlocks.read(in, old.genesis().hash(), (entry, _) -> listed.add(entry));
+        }
+        Hash last = old.receipts().getLast().transaction().id();
+        assertThat(listed)
+                .anyMatch(entry -> entry.leaf().transaction().id().equals(last))
+                .anyMatch(entry -> entry.text().isPresent());
+    }
+
     @ParameterizedTest
     @CsvSource({"lock, 2", "sign, 3", "finish, 1"})
     void aMoveThatWasCutShortIsBegunAgain(String step, int doneBy) throws Exception {
@@ -237,6 +281,26 @@ class MoveTest {
         assertThat(newestBlockOf(1)).isEqualTo(newestBlockOf(0));
     }
 
+    /** Node 0 has halted, and its ledger has lost the last block. */
+    @Test
+    void ifNoNodeHasSavedThemTheirSignersCertifyThemAgain() throws Exception {
+        unpack(Moment.VOTED_UNHEARD);
+        Path ledger = old.node(0).data().resolve("ledger");
+        Folders.delete(ledger);
+        Files.move(
+                Version1Folder.unpack(Moment.VOTED_UNHEARD, folder.resolve("other"))
+                        .node(1)
+                        .data()
+                        .resolve("ledger"),
+                ledger);
+
+        for (int id = 0; id < nodes.size(); id++) {
+            startProcess(id);
+        }
+
+        assertGoesOnWithEveryReceipt();
+    }
+
     /** As when they are released, and dropped. */
     @Test
     void butANodeDoesNotWaitForThemOnceTheNetworkHasGoneOn() throws Exception {
@@ -252,14 +316,27 @@ class MoveTest {
     void aPeerThatGivesThemSlowlyLosesItsTurn() throws Exception {
         unpack(Moment.VOTED);
         var asked = new CopyOnWriteArrayList<Integer>();
-        List.of(0, 1).forEach(id -> startSlowIfAskedFirst(id, asked));
+        List.of(0, 1).forEach(id -> startSlowIfAskedFirst(id, 700, asked));
         startProcess(LAGGARD);
 
         awaitOutput(LAGGARD, "fetched the last blocks");
         assertThat(asked).contains(0, 1);
     }
 
-    private void startSlowIfAskedFirst(int id, List<Integer> asked) {
+    /** It takes just too little for any time limit. */
+    @Test
+    void soDoesOneThatIsOnlyALittleSlow() throws Exception {
+        unpack(Moment.VOTED);
+        var asked = new CopyOnWriteArrayList<Integer>();
+        List.of(0, 1).forEach(id -> startSlowIfAskedFirst(id, 300, asked));
+
+        startProcess(LAGGARD);
+        awaitOutput(LAGGARD, "fetched the last blocks");
+
+        assertThat(asked).contains(0, 1);
+    }
+
+    private void startSlowIfAskedFirst(int id, int millis, List<Integer> asked) {
         running.push(Node.start(old.config(id), false, new Tap() {
             @Override
             public void receive(Replica replica, int peer, Message message) {
@@ -267,7 +344,7 @@ class MoveTest {
                     asked.add(id);
                     if (asked.getFirst() == id) {
                         new CompletableFuture<Boolean>()
-                                .completeOnTimeout(true, 700, TimeUnit.MILLISECONDS)
+                                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
                                 .join();
                     }
                 }

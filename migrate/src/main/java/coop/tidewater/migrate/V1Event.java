@@ -3,11 +3,13 @@ package coop.tidewater.migrate;
 import coop.tidewater.migrate.v1.log.EventCodec;
 import coop.tidewater.migrate.v1.log.EventLimits;
 import coop.tidewater.migrate.v1.protocol.event.Event;
+import coop.tidewater.migrate.v1.protocol.event.Item;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
 
 /** An event that version 1 signed. It can be handed on and {@linkplain V1Ledger#applyDecided ordered offline}, and no more. */
 public final class V1Event {
@@ -31,6 +33,10 @@ public final class V1Event {
 
     public long packedSlot() {
         return event.ref().packedSlot();
+    }
+
+    public List<byte[]> items() {
+        return event.payload().items().stream().map(Item::bytes).toList();
     }
 
     /** Whether a seat of that roster signed it, and version 1 would have let it into the graph. */

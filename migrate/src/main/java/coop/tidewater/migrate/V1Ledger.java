@@ -155,6 +155,10 @@ public final class V1Ledger implements AutoCloseable {
         return blocks;
     }
 
+    public byte[] uncertifiedBody(long height) {
+        return ledger().chain().uncertifiedBody(height);
+    }
+
     /** Applies the next block, whose certificate the caller has checked. One that is applied but not yet certified is only compared. */
     public void replay(Block block) {
         BlockMaker chain = block.header().height() > applied().height() ? rules() : ledger().chain();

@@ -25,11 +25,10 @@ import java.util.function.Predicate;
  */
 final class MissedEnding {
     /** A ledger that is further behind has signed none of the last blocks, and is quicker with a snapshot. */
-    private static final int MAX_BLOCKS = 256;
+    static final int MAX_BLOCKS = 256;
 
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
     private static final Duration ASKING_PERIOD = Duration.ofMillis(200);
-    private static final Duration SLOW_ANSWER = Duration.ofMillis(500);
     private static final Duration WARNING_PERIOD = Duration.ofSeconds(10);
 
     private final V1Ledger ledger;
@@ -45,12 +44,15 @@ final class MissedEnding {
         this.peers = peers;
     }
 
-    /** Returns once the ledger has them, or a snapshot can lose nothing. */
-    void fetch() throws InterruptedException {
+    Lineage awaitHistory() throws InterruptedException {
         while (!peers.provesTheMoveWithin(ASKING_PERIOD)) {
             warnIfDue();
         }
-        Lineage history = peers.proof();
+        return peers.proof();
+    }
+
+    /** Returns once the ledger has them, or a snapshot can lose nothing. */
+    void fetch(Lineage history) throws InterruptedException {
         long end = history.changes().stream()
                 .filter(change -> !Version.isRetired(change.next().version()))
                 .findFirst()
@@ -63,24 +65,17 @@ final class MissedEnding {
         }
         while (height() < end) {
             long next = height() + 1;
-            long askedNanos = System.nanoTime();
             Optional<Block> block = peers.ask(
                     new Message.AskSkipped(next),
                     Block::decode,
                     given -> given.header().height() == next && history.certifies(given));
             if (block.isPresent()) {
-                // Or a liar could keep its turn, and spin out every block.
-                if (System.nanoTime() - askedNanos > SLOW_ANSWER.toNanos()) {
-                    peers.turnToAnother();
-                    Thread.sleep(ASKING_PERIOD);
-                }
                 if (!take(block.get(), history)) {
                     return;
                 }
             } else if (hasGoneOn(end, history)) {
                 return;
             } else {
-                peers.turnToAnother();
                 warnIfDue();
                 Thread.sleep(ASKING_PERIOD);
             }

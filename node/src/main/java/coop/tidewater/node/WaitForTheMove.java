@@ -4,20 +4,28 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.migrate.V1Event;
 import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.net.VersionProbe;
+import coop.tidewater.node.rescue.LateDisk;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Holds a node back from a data folder of version 1 until the network has left that version. Once the folder is carried over, the old
@@ -39,6 +47,12 @@ final class WaitForTheMove {
     private final NodeConfig config;
     private final Genesis genesis;
     private final DataFolder data;
+
+    private boolean hasSavedGivenUp;
+    private boolean hasSoughtTheEnd;
+
+    /** A copy cannot go back from the blocks that it has run. */
+    private boolean needsAnotherCopy;
 
     // What it knows of its peers.
     private Lineage known;
@@ -91,7 +105,12 @@ final class WaitForTheMove {
     private boolean triesCarryingOver() throws IOException {
         try {
             boolean hasLedger = V1Ledger.isIn(data.ledger()) || DataFolder.hasLedger(config.dataFolder());
-            return hasLedger && data.carryOver(genesis, this::takeToTheEnd);
+            boolean isCarriedOver;
+            do {
+                needsAnotherCopy = false;
+                isCarriedOver = hasLedger && data.carryOver(genesis, this::takeToTheEnd);
+            } while (needsAnotherCopy);
+            return isCarriedOver;
         } catch (StoreException | UnprovedException e) {
             // The node finds the same as it starts, and knows what to do about it.
             LOG.log(WARNING, "its ledger is not carried over yet: " + e.getMessage());
@@ -102,18 +121,35 @@ final class WaitForTheMove {
     private boolean takeToTheEnd(V1Ledger ledger) throws IOException {
         known = Lineage.of(genesis).then(ledger.epochChanges(0, Integer.MAX_VALUE));
         governance = ledger.governance();
+        boolean lacksTheEnd =
+                ledger.canApply() && Version.isRetired(ledger.roster().version());
+        if (lacksTheEnd && !hasSoughtTheEnd) {
+            hasSoughtTheEnd = true;
+            if (!isProvedByAPeer(QUESTIONS_BEFORE_WARNING)) {
+                return certifiesTheEndAgain(ledger);
+            }
+            data.raiseVersion(Version.oldest());
+        }
         if (!learnsOfTheMove(QUESTIONS_BEFORE_WARNING)) {
             return false;
         }
-        if (ledger.canApply() && Version.isRetired(ledger.roster().version())) {
+        if (lacksTheEnd) {
             try (var probe = new VersionProbe(config, known, governance)) {
                 probe.start();
-                new MissedEnding(
-                                ledger,
-                                V1Log.read(data.version1Events(), genesis.hash())
-                                        .events(),
-                                probe)
-                        .fetch();
+                List<V1Event> logged =
+                        V1Log.read(data.version1Events(), genesis.hash()).events();
+                var ending = new MissedEnding(ledger, logged, probe);
+                Lineage history = ending.awaitHistory();
+                Optional<Long> givenUp = firstGivenUpHeight(history).filter(_ -> !hasSavedGivenUp);
+                if (givenUp.isPresent()) {
+                    new LateDisk(genesis, ledger, logged)
+                            .saveFrom(givenUp.get(), config.dataFolder())
+                            .ifPresent(advice -> LOG.log(WARNING, advice));
+                    hasSavedGivenUp = true;
+                    needsAnotherCopy = true;
+                    return false;
+                }
+                ending.fetch(history);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new SetupException("interrupted while fetching the last blocks of version 1", e);
@@ -122,24 +158,76 @@ final class WaitForTheMove {
         return true;
     }
 
+    /** Of the blocks that the log may decide in the ledger's epoch. */
+    private Optional<Long> firstGivenUpHeight(Lineage history) {
+        return known.partsFrom(history).isPresent()
+                ? Optional.of(0L)
+                : history.endOf(known.id().number())
+                        .filter(EpochChange::isRestart)
+                        .map(restart -> restart.lastBlock().header().height());
+    }
+
     /** From its folder, or from a peer within so many questions. If it does, the old release takes the folder no more. */
     private boolean learnsOfTheMove(int questions) throws IOException {
         if (Version.isRetired(data.version())
-                && Version.isRetired(known.newest().roster().version())) {
-            try (var probe = new VersionProbe(config, known, governance)) {
-                probe.start();
-                for (int asked = 1; !probe.provesTheMoveWithin(ASKING_PERIOD); asked++) {
-                    if (asked == questions) {
-                        return false;
-                    }
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new SetupException("interrupted while waiting for the move to version 2", e);
-            }
-            LOG.log(INFO, "its peers have proved that version 1 has ended");
+                && Version.isRetired(known.newest().roster().version())
+                && !isProvedByAPeer(questions)) {
+            return false;
         }
         data.raiseVersion(Version.oldest());
         return true;
+    }
+
+    private boolean isProvedByAPeer(int questions) {
+        try (var probe = new VersionProbe(config, known, governance)) {
+            probe.start();
+            boolean isProved = IntStream.range(0, questions).anyMatch(_ -> provesTheMove(probe));
+            if (isProved) {
+                LOG.log(INFO, "its peers have proved that version 1 has ended");
+            }
+            return isProved;
+        }
+    }
+
+    /** If the log decides the end, it waits for the other signers, or for a peer that has the certificates after all. */
+    private boolean certifiesTheEndAgain(V1Ledger ledger) throws IOException {
+        NodeKeys keys = NodeKeys.read(config.keyFile());
+        List<BlockHeader> decided = ledger.applyDecided(
+                V1Log.read(data.version1Events(), genesis.hash()).events(), _ -> false);
+        long firstEpochToSign =
+                LastSigned.read(config.keyFile(), keys.nodeKey().publicKey()).firstEpoch();
+        if (Version.isRetired(ledger.roster().version())
+                || firstEpochToSign > known.id().number()) {
+            needsAnotherCopy = !Version.isRetired(data.version());
+            return false;
+        }
+        var ending = new UnsavedEnding(ledger, known.newest(), decided);
+        try (var probe = new VersionProbe(config, known, governance)) {
+            probe.start(ending.sign(config.id(), keys.blockKey()), ending::hear);
+            for (int asked = 1; !ending.triesCertifying(); asked++) {
+                if (provesTheMove(probe)) {
+                    data.raiseVersion(Version.oldest());
+                    needsAnotherCopy = true;
+                    return false;
+                }
+                if (asked % QUESTIONS_PER_WARNING == 4 * QUESTIONS_BEFORE_WARNING) {
+                    LOG.log(
+                            WARNING,
+                            "waiting for the other signers of version 1's last block to start this release. If too few come back,"
+                                    + " a rescue makes it again from the event logs. CHANGELOG.md has the steps");
+                }
+            }
+        }
+        LOG.log(INFO, "the last blocks of version 1 are certified again");
+        return true;
+    }
+
+    private static boolean provesTheMove(VersionProbe probe) {
+        try {
+            return probe.provesTheMoveWithin(ASKING_PERIOD);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SetupException("interrupted while waiting for the move to version 2", e);
+        }
     }
 }

@@ -32,6 +32,8 @@ sealed interface Engine extends AutoCloseable permits LiveEngine, Version1Engine
      */
     List<BlockHeader> applyDecided(LoggedEvents events, Predicate<BlockHeader> stopsAfter);
 
+    byte[] uncertifiedBody(long height);
+
     void replay(Block block);
 
     BlockHeader restart(Hash nonce);

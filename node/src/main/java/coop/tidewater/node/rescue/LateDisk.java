@@ -3,6 +3,9 @@ package coop.tidewater.node.rescue;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.migrate.V1Event;
+import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockBody;
@@ -10,7 +13,6 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.wire.Decoder;
@@ -28,8 +30,8 @@ import java.util.stream.Stream;
 
 /** What a stopped node's disk holds beyond a restart: its ledger's blocks, and after them those that only its event log decides. */
 public final class LateDisk {
-    private final Ledger ledger;
-    private final List<Event> logged;
+    private final Engine engine;
+    private final LoggedEvents logged;
     private final Map<Hash, byte[]> loggedPostBodies = new HashMap<>();
 
     /** By blocks that only the log decides. */
@@ -37,14 +39,24 @@ public final class LateDisk {
 
     /** @param ledger is left with uncertified blocks, which it forgets when it is closed */
     public LateDisk(Ledger ledger, List<Event> logged) {
-        this.ledger = ledger;
-        this.logged = logged;
-        logged.forEach(event -> event.payload().items().forEach(this::noteIfPost));
+        this(new LiveEngine(ledger), new LoggedEvents(logged, List.of()));
     }
 
-    private void noteIfPost(Item item) {
+    /** It saves only what the log decides. The ledger's own blocks are saved once the node runs. */
+    public LateDisk(Genesis genesis, V1Ledger ledger, List<V1Event> logged) {
+        this(new Version1Engine(genesis, ledger), new LoggedEvents(List.of(), logged));
+    }
+
+    LateDisk(Engine engine, LoggedEvents logged) {
+        this.engine = engine;
+        this.logged = logged;
+        logged.live().forEach(event -> event.payload().items().forEach(item -> noteIfPost(item.bytes())));
+        logged.ofVersion1().forEach(event -> event.items().forEach(this::noteIfPost));
+    }
+
+    private void noteIfPost(byte[] item) {
         try {
-            if (Action.of(item.bytes()).operation() instanceof Operation.Publish post && !post.isBare()) {
+            if (Action.of(item).operation() instanceof Operation.Publish post && !post.isBare()) {
                 loggedPostBodies.put(post.bodyHash(), post.body());
             }
         } catch (MalformedException notAnAction) {
@@ -54,38 +66,42 @@ public final class LateDisk {
 
     /** Writes the {@link GivenUpBlocks}, if there are any, and gives what to tell the operator. */
     public Optional<String> saveFrom(long restartHeight, Path folder) throws IOException {
-        List<BlockHeader> decided = ledger.canApply() ? decidedFrom(restartHeight) : List.of();
-        BlockHeader newest = decided.isEmpty() ? ledger.certified().header() : decided.getLast();
-        if (newest.height() < restartHeight) {
+        List<BlockHeader> decided = engine.canApply() ? decidedFrom(restartHeight) : List.of();
+        BlockHeader newest = decided.isEmpty() ? engine.certified().header() : decided.getLast();
+        if (newest.height() < restartHeight || (decided.isEmpty() && engine instanceof Version1Engine)) {
             return Optional.empty();
         }
         decided.forEach(this::noteErasures);
-        Stream<GivenUpBlock> certified = Stream.iterate(
-                        ledger.firstKeptBlock(restartHeight),
+        Stream<GivenUpBlock> certified =
+                engine instanceof LiveEngine(Ledger ledger) ? certifiedFrom(restartHeight, ledger) : Stream.empty();
+        Stream<GivenUpBlock> uncertified = decided.stream()
+                .map(header -> withTexts(header, Optional.empty(), engine.uncertifiedBody(header.height())));
+        Path file = GivenUpBlocks.fileFor(newest, engine.lineage().genesis().hash(), folder);
+        GivenUpBlocks.write(new GivenUpBlocks.Contents(engine.lineage(), Stream.concat(certified, uncertified)), file);
+        return Optional.of(
+                "members may hold receipts that the network has lost. See them with: commons rescue given-up " + file);
+    }
+
+    private Stream<GivenUpBlock> certifiedFrom(long height, Ledger ledger) {
+        return Stream.iterate(
+                        ledger.firstKeptBlock(height),
                         Optional::isPresent,
                         block -> ledger.firstKeptBlock(
                                 block.orElseThrow().header().height() + 1))
                 .map(Optional::orElseThrow)
                 .map(block ->
                         withTexts(block.header(), Optional.of(block.certified().certificate()), block.body()));
-        Stream<GivenUpBlock> uncertified = decided.stream()
-                .map(header -> withTexts(header, Optional.empty(), ledger.uncertifiedBody(header.height())));
-        Path file = GivenUpBlocks.fileFor(newest, ledger.genesis().hash(), folder);
-        GivenUpBlocks.write(new GivenUpBlocks.Contents(ledger.lineage(), Stream.concat(certified, uncertified)), file);
-        return Optional.of(
-                "members may hold receipts that the network has lost. See them with: commons rescue given-up " + file);
     }
 
     /** A ledger syncs the block that ends an epoch, so it is in the last epoch that its node can have given receipts from. */
     private List<BlockHeader> decidedFrom(long height) {
-        return new LiveEngine(ledger)
-                .applyDecided(new LoggedEvents(logged, List.of()), _ -> false).stream()
-                        .filter(header -> header.height() >= height && header.actionCount() > 0)
-                        .toList();
+        return engine.applyDecided(logged, _ -> false).stream()
+                .filter(header -> header.height() >= height && header.actionCount() > 0)
+                .toList();
     }
 
     private void noteErasures(BlockHeader decided) {
-        for (BlockBody.Entry entry : Decoder.whole(ledger.uncertifiedBody(decided.height()), BlockBody::decode)
+        for (BlockBody.Entry entry : Decoder.whole(engine.uncertifiedBody(decided.height()), BlockBody::decode)
                 .entries()) {
             if (entry.outcome().succeeded() && entry.action().operation() instanceof Operation.Erase erase) {
                 erased.add(erase.post());
@@ -97,8 +113,8 @@ public final class LateDisk {
         var postBodies = new LinkedHashMap<Hash, byte[]>();
         for (BlockBody.Entry entry : Decoder.whole(body, BlockBody::decode).entries()) {
             GivenUpBlock.postIn(entry)
-                    .flatMap(post -> certificate.isPresent()
-                            ? certifiedBodyOf(entry.outcome().created().orElseThrow())
+                    .flatMap(post -> certificate.isPresent() && engine instanceof LiveEngine(Ledger ledger)
+                            ? certifiedBodyOf(entry.outcome().created().orElseThrow(), ledger)
                             : Optional.ofNullable(loggedPostBodies.get(post.bodyHash())))
                     .filter(_ -> !erased.contains(entry.outcome().created().orElseThrow()))
                     .ifPresent(postBody -> postBodies.put(Hash.of(postBody), postBody));
@@ -106,7 +122,7 @@ public final class LateDisk {
         return new GivenUpBlock(header, certificate, body, postBodies);
     }
 
-    private Optional<byte[]> certifiedBodyOf(long post) {
+    private static Optional<byte[]> certifiedBodyOf(long post, Ledger ledger) {
         try {
             var query = new Query.OfPost(post);
             return ledger.read(query)

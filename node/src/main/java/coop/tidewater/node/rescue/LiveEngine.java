@@ -87,6 +87,11 @@ record LiveEngine(Ledger ledger) implements Engine {
     }
 
     @Override
+    public byte[] uncertifiedBody(long height) {
+        return ledger.uncertifiedBody(height);
+    }
+
+    @Override
     public void replay(Block block) {
         ledger.replay(block);
     }

@@ -74,9 +74,9 @@ record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> sa
     /** A node that the plan goes without has not endorsed it, so its log may decide more. */
     private void saveWhatOnlyTheLogDecides(BlockHeader restart) throws IOException {
         try (StoppedLedger ledger = node.openCopyOfLedger()) {
-            if (ledger.engine() instanceof LiveEngine live
-                    && live.certified().header().height() < restart.height()) {
-                new LateDisk(live.ledger(), node.logged().live())
+            if (ledger.engine() instanceof Version1Engine
+                    || ledger.engine().certified().header().height() < restart.height()) {
+                new LateDisk(ledger.engine(), node.logged())
                         .saveFrom(restart.height(), node.config().dataFolder())
                         .ifPresent(advice -> say.accept("This disk decides more than the plan saves, so " + advice));
             }

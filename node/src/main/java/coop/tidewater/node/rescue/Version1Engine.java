@@ -46,6 +46,11 @@ record Version1Engine(Genesis genesis, V1Ledger ledger) implements Engine {
     }
 
     @Override
+    public byte[] uncertifiedBody(long height) {
+        return ledger.uncertifiedBody(height);
+    }
+
+    @Override
     public void replay(Block block) {
         ledger.replay(block);
     }

@@ -39,7 +39,6 @@
  * finish by themselves. Only a lying planner and a fast clock together can make a node wait, or be left out.
  *
  * <p><b>Limits.</b> A rescue keeps the seats as they were. The planner cannot read what only an archive holds. A disk
- * that turns up late lists only the abandoned blocks that it still holds, and its log of version 1 is not read for
- * that.
+ * that turns up late lists only the abandoned blocks that it still holds.
  */
 package coop.tidewater.node.rescue;

@@ -88,6 +88,14 @@ public final class BlockMaker {
         return own;
     }
 
+    public byte[] uncertifiedBody(long height) {
+        return uncertified.stream()
+                .filter(link -> link.applied.header().height() == height)
+                .findFirst()
+                .orElseThrow()
+                .body;
+    }
+
     /** Hands over the oldest uncertified block, which must be this one. */
     Link takeCertified(BlockHeader certified) {
         Link oldest = uncertified.peekFirst();
