@@ -10,4 +10,12 @@
 
 **Test.** `ImportedHistoryTest.soAreTheLinesAfterAGap…`, which failed without the fix. Its votes are cast under the present version, with nothing sealed. No folder of version 1 with such a gap was tried.
 
-**What stays.** The period of lines in which a gap ends cannot be sealed, since some of its blocks are gone. Its later lines stay only in archives, and that case is expected to fail. A mend needs a seal that covers part of a period, and all seats to agree on where an archive's gap ends. It was not built. What a vote let go before the move lies before the first period, and stays only in archives: that vote allowed its loss.
+**The first lines after the gap were still refused** once the archive was gone. We had blamed a period that could not be sealed, and built a seal over the part after the gap. The test failed with that too, and it was dropped:
+periods are cut where a vote has let go, so those lines had been sealed all along. There were two other causes.
+
+- A page that went back into an unsealed period was thrown away whole. It now ends there.
+- To show that the older lines are not needed, a node offered only the block after the *latest* vote, which is too late for any earlier statement. It now also offers the first sealed block after those lines.
+
+`alsoThoseOfThePeriodInWhichTheGapEnds` was expected to fail until then.
+
+**What stays.** What a vote let go before the move lies before the first period, and stays only in archives. So does the rest of a period in which that vote left a gap. The vote allowed both losses.

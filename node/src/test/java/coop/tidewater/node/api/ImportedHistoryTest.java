@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What only an archive has, as after version 1, is brought onto the seats. */
 class ImportedHistoryTest extends WithAnArchive {
@@ -51,7 +50,6 @@ class ImportedHistoryTest extends WithAnArchive {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-10: a period is sealed whole or not at all", withExceptions = RuntimeException.class)
     void alsoThoseOfThePeriodInWhichTheGapEnds() throws IOException {
         requireTheLinesAfterAGap(0);
     }

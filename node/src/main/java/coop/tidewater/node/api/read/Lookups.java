@@ -143,7 +143,26 @@ public final class Lookups {
             return linesFromArchives(request, end);
         } catch (ArchivedException lacking) {
             long waived = ledger.governance().archives().waived().height();
-            return (waived == 0 ? Optional.<Response>empty() : earlier(request, waived + 1)).orElseThrow(() -> lacking);
+            if (waived == 0 || request.fromMillis() == 0) {
+                throw lacking;
+            }
+            return earlier(request, waived + 1)
+                    .or(() -> earlierAfterAGap(request))
+                    .orElseThrow(() -> lacking);
+        }
+    }
+
+    /** The gap may be an earlier vote's. */
+    private Optional<Response> earlierAfterAGap(Request.Lines request) {
+        long newest = ledger.certified().header().height();
+        try {
+            return earlier(
+                    request,
+                    archives.fromAny(
+                            "a later block",
+                            copy -> copy.heightReaching(request.end().position(), newest)));
+        } catch (ArchivedException lacking) {
+            return Optional.empty();
         }
     }
 
@@ -197,7 +216,14 @@ public final class Lookups {
             Optional<LineGroup> group =
                     volume == null ? Optional.empty() : volume.reaching(request.account(), position);
             if (group.isEmpty()) {
-                volume = source.volumeAt(position).orElse(null);
+                try {
+                    volume = source.volumeAt(position).orElse(null);
+                } catch (ArchivedException unsealed) {
+                    if (pages.isEmpty()) {
+                        throw unsealed;
+                    }
+                    break;
+                }
                 if (volume == null) {
                     break;
                 }
