@@ -18,7 +18,23 @@ Three were too few: a dead node's old clock counts for four rounds, and with the
 
 No rule of the ledger can stop that. Let an honest node make the same event before the close, and be cut off with it until the outage ends. The block then orders the very same events, and so does one of a network that had no outage at all, in which the ballot must count.
 Only events that descend from the carrier's show the outage. The judge is one, but may be a liar's too. To take a block's time from the next round's events would change the ordering rule, and make every receipt a round later. That was not built.
-`MembersVotesTest.norIfItsCarrierLiesAboutTheTime` is expected to fail.
+`MembersVotesTest.norIfItsCarrierLiesAndTheStallBeganJustBeforeTheClose` is expected to fail.
 
 **A failed attempt.** 62e98824 also held a ballot back by the clock of the block's last event, which we took for the judge. A tester showed on real nodes that it changed little (attack7-1): a judge is ordered only by a later round, and our test had put one into the block by hand. It is undone.
-That run also shows that a carrier whose clock stood still during the outage is enough. A fix is left to try: carry the judge's time in `OrderedRound`, to every caller of the ledger and into the key by which a prepared block is taken up. A liar would then have to be the judge too.
+That run also shows that a carrier whose clock stood still during the outage is enough.
+
+## The judge's clock
+
+**Fix,** from version 3. `OrderedRound` carries the judge's time, and a ballot takes no position if its poll was closed by then. A prepared block is taken up only under the same time of the judge. A replay needs none, since the body holds only what took a position.
+
+A late ballot under an honest judge is the same round as a timely one under a lying judge. So the judge is believed only if the block is at least 20 s before the close. A node carries a ballot again after six rounds, and in the last 20 s no judge can hold it back.
+A forwardee is no longer blamed for a ballot that came to nothing, or lying judges could have made a busy node shun its honest peers.
+
+**Tests.** `MembersVotesTest.norIfItsCarriersClockStoodStill` and `lyingJudgesCanDelayABallotButNotMakeItLate`, and `MempoolTest.aBallotThatCameToNothing…`. They were not run without the fix; the first two need its parameter. The naive twin checks the judge's time.
+
+**On real nodes the gain was not shown.** One of four was down, and another was paused with both its clocks until after the close, and then given the ballot. Of the stalls that began 20 s or more before the close, 3 of 11 counted it before the fix, and 1 of 11 after.
+That is too few to tell the two apart, and the ballot often missed the stalled round. Seven more trials got no verdict from an overloaded machine.
+
+**Cost.** A lying judge, or one with a fast clock, delays its block's ballots by six rounds. If those take over 20 s, a ballot can miss the close by that.
+
+**Still open:** the stall began in the last 20 s, or the judge's clock is wrong too. With three nodes running, the carrier is itself the judge of one round in three. Only a later round's events could close that.

@@ -14,7 +14,12 @@ It still tells its peers that it is hindered, or clocks that leap in turn would 
 
 At first it stopped again as soon as a second node was hindered. A tester of that, on real nodes, restarted a peer, which stopped the network (attack8-1): a ledger that is behind its log is reported by the same word. The node now goes on once it has begun. The others still count it, so no more begin than may be faulty. `norDoesAPeerThatThenRestarts` failed without that.
 
-**Open:** if that peer restarts into the stall before the node has begun, the wait stays, and one case is expected to fail. A mend needs a new word in the status, which nodes of version 2 cannot read. Setting the clock right ends it.
+That left a peer that restarts before the node has begun, and a tester found two more on real nodes. Peers that restarted beside such a node never answered clients, since its height did not count (attack9-1).
+And two nodes that had begun without hearing of each other both went on, and took block time 400 days ahead (attack9-2).
+
+**The cause of all three** was one word in the status for two things. It now says whether the clock has leapt apart from whether the ledger is behind. So only leapt clocks are counted, such a node's height counts, and a node stops again when too many have leapt.
+A link of version 2 gets the old word. `norOneThatHadRestartedIntoTheStall` was an expected failure, and `aPeerThatRestartsBesideThatNodeAnswersAgain` and `ClockDoubtTest` were seen to fail.
+On real nodes, a restart 3 s after the leap stopped the network for all 70 s of the trial before, and for 10 s now. The tester's two scripts pass.
 
 **No fix is possible** for clocks that are wrong at a start, or for longer than any wait.
 

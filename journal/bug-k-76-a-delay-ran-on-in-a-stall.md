@@ -14,8 +14,16 @@ That try also kept every account in the block's undo log. This one reads past th
 
 **Cost.** The first block after such a stall decodes every account. That was not timed at ten million. A shorter stall still counts, which matters only to a delay of minutes. A mirror sends no new notice for the later time.
 
-## What it caused (attack7-4, open)
+## What it caused (attack7-4, core6-3)
 
-A tester of this fix showed on real nodes that the block after a stall may have no position. An account then has two proved due times at one position, and only the blocks' heights and times tell which is newer.
+Testers showed on real nodes that the block after a stall may have no position. An account then had two proved due times at one position.
 
-A ruling would give the stall a position, but an empty one means a restart. Another form needs a change in every reader of blocks, which was not built. The fix stays, since a stolen account is worse. `ObjectionsTest.anAccountThatAStallHasChangedIsAtAnotherPosition` is expected to fail.
+**Fix.** Such a block takes a position by a ruling that names nobody. We had thought that this meant a restart to every reader. But the libraries, archives and rescues know a restart by its header, which must also end the epoch, and a block with nothing else in it ends none.
+Only the replay and the words for a receipt had to change. Version 2's command verifies that position, and calls it a restart. To put the delays off at the next position instead would not do: a reader takes a motion whose time has come for carried.
+
+**Tests.** `ObjectionsTest.anAccountThatAStallHasChangedIsAtAnotherPosition` and the one after it were seen to fail. On four real nodes that came back an hour later, the new due time was at position 3 before the fix, like the old one, and is now at 4.
+`LongLivesTest` now checks that no block without a position changes anything but history's records.
+
+**The same elsewhere,** by reading: the first blocks after version 1 convert its state, and drop the rent of the months in which it stood still, with or without a position. Those are version 2's blocks, and must replay as they were.
+
+**`Demo` stays.** A demo's leap and a stall are the same blocks. A test with a running delay that is taken out of a demo would wait for a delay that never ends, and one without never meets the rule.

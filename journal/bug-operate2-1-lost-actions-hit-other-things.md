@@ -34,3 +34,13 @@ The counts lie in the owners' trees, since a new table would have kept the last 
 **Tests.** `RenumberedTest.theLostPaymentDoesNotPayHim`, `anActionThatWasSignedBeforeTheRescue…` and `norAfterASecondRescue`, each seen to fail. On real nodes, `web/browser/rescue.test.ts` has the outbox withhold the lost actions, and then sends their bytes all the same.
 
 **Cost.** For up to 16 minutes after a rescue, older and offline signers cannot name what is new. Each rescue adds 1,000 records for ever, whose cards a mirror reads at its start. In a busy network the bound soon proves little beyond the founding accounts, so members repeat more of their lost actions by hand. Nearly all have expired by then anyway.
+
+## While block time stood still
+
+**Found by** reading this fix. If block time was ahead of the clocks at a rescue, no action with an expiry could name anything new until they had caught up. On real nodes, a post to a new space got *no such space*.
+
+**Cause.** Until a block had a later time than the restart, every expiry counted as old. But libraries go by block time when that is ahead, so the 21 minutes tell old from new there too.
+
+**Fix.** The restart's own time is used until then. After two rescues in a row the refusal stays, since actions from between them have the longer life too. Programs that know of no rescue also wait for block time.
+
+**Tests.** `RenumberedTest.whileBlockTimeStandsStillANewActionStillNamesWhatIsNew` was seen to fail, and the next holds the other side. The post on real nodes is now done.

@@ -21,3 +21,6 @@ A ticket that is committed to first, and opened later, has its opening delayed i
 - the key in each roster, and so in all that verifies one.
 
 The requirements do not rule that out. It was not begun.
+
+**What is shown, and what is not (k-47).** The stall is shown only in the ordering rule, run in lock step. The same enemy fails if it has to guess the tickets (`oneThatGuessesTheTicketsCannotKeepAnElectionOpen`).
+Links are encrypted, so a real one needs a seat or a node's memory to read them, besides control of the delays between honest nodes. Safety reads no ticket, and `EveryElectionTest` covers that. Nobody has run this enemy against real nodes or in the simulator, and the threshold coin has not been tried.

@@ -30,3 +30,7 @@ A reader found that the judge excused *unseen name* for every sealed transfer in
 - A row's mark has the time of its block.
 
 **What it leaves out.** It takes keys and locks on the ledger's word. While quotas are full it accepts *over budget* for anything, and any way of adding months up that keeps their sum. It has no long names, credit limits, closed accounts, invoices to anybody, treasuries' runs or payments that name what is `left`.
+
+**The second refund of rules-4.** 9,861 more narrow lives of version 2 refunded a forgotten invoice over a hundred times, but never repeated a refund: commoner faults ended them first, and only payments were ever repeated.
+So in *forgetful* towns people do any earlier deed again, and a life goes on after a wrong refusal, which changes nothing. We chose both knowing the bug, but neither names a refund. Two of 3,568 such lives repeat one. In seed 199 a refund ends, the customer's own invoice sweeps it away, and the same refund is owed again.
+That is version 2's rules in today's build, and not the old release itself.
