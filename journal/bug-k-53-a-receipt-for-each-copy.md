@@ -6,12 +6,14 @@ Open. **Found by** the benchmarks ([824](824-what-a-backlog-waits-for.md)), whic
 
 **Tried, and taken out** (`47548617`). A repeat that was not overdue got `outcome-unknown` at once, while an earlier copy on its connection was unanswered. The test below passed, and a real node gave one receipt for twelve repeats.
 
-But overloads were worse in five pairs of six. Four cold nodes and the runner shared three cores of a busy machine. The fixed client sent 4,000 actions a second for 15 s, and then 300. In the last three pairs both builds ran at once, at 1,800 and 150.
+But overloads were worse in five pairs of six. Four cold nodes and the runner shared three cores of a busy machine. The fixed client sent 4,000 actions a second for 15 s, and then 300. In the later pairs both builds ran at once, at 1,800 and 150.
 
 | The p99, s | In turn | At once |
 |---|---|---|
 | Before | 26.5; 2.2; 22.2 | 21.9; 27.1; 52.4 |
 | With it, and the door's other fixes | 52.4; 24.8; 53.2 | 37.2; 22.7; 78.1 |
+| Before, on a busier machine | | 39.8; 85.5; 73.4 |
+| The other fixes alone, beside those | | 36.2; 71.3; 65.8 |
 
 That may be noise, since the runner was a bottleneck in all but one. But it gained nothing: it caught at most 2,500 requests of a run in turn, while millions were shed by k-42's rule, which comes first.
 

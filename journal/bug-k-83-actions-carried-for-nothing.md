@@ -6,7 +6,7 @@ Mended in part. **Found by** [an hour of attacks](390-an-hour-of-attacks.md). It
 
 **Fix** (`Debts`). Time forgives 4 MiB a day. Each action that takes a position forgives its own length, so an honest account doubles its room with each round trip. A key whose excused action came to nothing waits a minute for the next. The owner's key is not touched by a thief's.
 
-**Tests.** `DebtsTest`. Its first two cases were seen to fail. After its first burst, an account with one key wastes under 256 KiB in an hour.
+**Tests.** `DebtsTest`. Its first two cases were seen to fail. After its first burst, an account with one key wastes under 256 KiB in an hour. A member sent a real node posts that expire on their way. In 40 s after the first refusal it took 40,500 bytes more before the fix, and none after. Both had taken 6 MB by then, counted by late answers on a busy machine.
 
 **Cost.** An account that has lost a full 4 MiB at one node may wait six minutes there for its next long action, where it waited 14 s. Other nodes take it.
 
