@@ -28,12 +28,16 @@ final class Rescuers {
     private static final int MAX_CHANGES_IN_A_STEP = 60;
     private static final Pattern PLAN = Pattern.compile("restart at block (\\d+),.* of the nodes \\[(.*?)]");
     private static final Pattern AWAITED = Pattern.compile("the nodes \\[(.*?)] have not offered");
+    private static final Pattern COPYING =
+            Pattern.compile("Copy data/ledger from one of the nodes \\[(.*?)] to (\\d+) more");
     private static final Pattern LAST_RESORT = Pattern.compile("Only if .* put (\\S+) aside");
 
     private final Federation federation;
     private final RandomGenerator random;
     private final List<Computer> present;
+    private final Set<Computer> bereft;
     private final boolean isImpatient;
+    private List<Computer> takingPart = List.of();
     private Path shared;
     private Computer lastToRun;
     private String lastWords = "";
@@ -44,9 +48,13 @@ final class Rescuers {
 
     private record Plan(Hash hash, long height, List<Computer> takingPart, Set<Integer> absent) {}
 
-    /** @param present the others turn up only if there would be too few without them */
-    Rescuers(Federation federation, List<Computer> present, RandomGenerator random) {
+    /**
+     * @param present the others turn up only if there would be too few without them
+     * @param bereft those that have lost their ledgers
+     */
+    Rescuers(Federation federation, List<Computer> present, Set<Computer> bereft, RandomGenerator random) {
         this.federation = federation;
+        this.bereft = bereft;
         this.present = new ArrayList<>(present);
         this.random = random;
         isImpatient = random.nextBoolean();
@@ -78,10 +86,21 @@ final class Rescuers {
         return Optional.of(obstacle);
     }
 
+    /** Each of them is told to start its node. */
+    List<Computer> takingPart() {
+        return takingPart;
+    }
+
     private void heed(String advice) throws IOException {
-        if (advice.contains("Copy data/ledger")) {
+        Matcher copying = COPYING.matcher(advice);
+        if (copying.find()) {
             Computer planner = present.getFirst();
-            for (Computer other : present.subList(1, present.size())) {
+            List<Integer> current = numbersIn(copying.group(1));
+            for (Computer other : takingPart.stream()
+                    .filter(computer -> !current.contains(computer.id()))
+                    .sorted(Comparator.comparing(computer -> !bereft.contains(computer)))
+                    .limit(Long.parseLong(copying.group(2)))
+                    .toList()) {
                 other.volume().restore(other.ledgerFolder(), planner.volume().backUp(planner.ledgerFolder()));
             }
             return;
@@ -108,6 +127,7 @@ final class Rescuers {
         present.forEach(computer -> run(computer, rescue -> told.add(rescue.offer())));
         ToldEpoch reached = Collections.max(told, Comparator.comparingLong(ToldEpoch::number));
         Plan plan = plan();
+        takingPart = plan.takingPart;
         plan.takingPart.forEach(computer -> run(computer, rescue -> rescue.endorse(plan.hash, reached, plan.absent)));
         plan.takingPart.forEach(computer -> run(computer, rescue -> rescue.lock(plan.hash)));
         plan.takingPart.forEach(computer -> run(computer, rescue -> rescue.sign(plan.hash)));
