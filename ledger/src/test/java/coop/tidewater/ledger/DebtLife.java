@@ -47,6 +47,7 @@ final class DebtLife {
     private final DebtJudge judge;
     private final Consumer<String> seen;
     private final Map<Object, Boolean> usualKinds = new HashMap<>();
+    private final List<List<Deed>> done = new ArrayList<>();
 
     /** @param seen is told what kinds of things happen */
     DebtLife(long seed, int version, Consumer<String> seen) {
@@ -113,6 +114,21 @@ final class DebtLife {
         List<Deed> some = folk.oneIn(6) ? deeds.ofKeys() : deeds.ofMoney();
         if (!some.isEmpty() && isUsual(some.getFirst().operation())) {
             order(some);
+        }
+    }
+
+    /** People forget what they have done, and do any of it again, perhaps years later. */
+    void forgetfulStep() {
+        if (folk.oneIn(4)) {
+            passTime();
+            return;
+        }
+        List<Deed> some = folk.some(done).filter(_ -> folk.oneIn(2)).orElseGet(deeds::ofMoney);
+        if (!some.isEmpty() && isUsual(some.getFirst().operation())) {
+            Receipts receipts = block(signed(some));
+            if (receipts.size() > 0 && receipts.outcome(0).succeeded() && !done.contains(some)) {
+                done.add(some);
+            }
         }
     }
 

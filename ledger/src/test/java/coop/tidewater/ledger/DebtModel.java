@@ -309,13 +309,12 @@ final class DebtModel {
         if (rentOf(payer, mandate.name()).isPresent()) {
             return CHANGES_NOTHING;
         }
-        if (tab.hasSettledFrom(mandate.nextMonth())
-                || mandate.nextMonth() < ModelTab.firstOpenMonth(nowMillis)
-                || rentsOf(payer).count() == MAX_MANDATES) {
-            return REFUSED.or(Verdict.ALREADY_PAID, tab.hasSettledFrom(mandate.nextMonth()));
+        long firstMonth = Math.max(mandate.nextMonth(), ModelTab.firstOpenMonth(nowMillis));
+        if (tab.hasSettledFrom(firstMonth) || rentsOf(payer).count() == MAX_MANDATES) {
+            return REFUSED.or(Verdict.ALREADY_PAID, tab.hasSettledFrom(firstMonth));
         }
         return done(() -> {
-            tab.rent = new Rent(mandate.key(), mandate.amount(), mandate.nextMonth());
+            tab.rent = new Rent(mandate.key(), mandate.amount(), firstMonth);
             tab.passTo(nowMillis, reverseOf(tab));
         });
     }

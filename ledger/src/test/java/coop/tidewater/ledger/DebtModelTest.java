@@ -1,8 +1,11 @@
 package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import coop.tidewater.protocol.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,6 +81,38 @@ class DebtModelTest {
                         .filter(seed -> disagreement(() -> liveNarrowly(new DebtLife(seed, Version.THIRD, seen::add)))
                                 .isPresent()))
                 .isEmpty();
+    }
+
+    /** Version 2 has refused other things wrongly by then, which changes nothing, so the life goes on. */
+    @Test
+    void aForgetfulTownOfVersion2OwesOneRefundTwice() {
+        DebtLife life = inVersion2(199);
+        List<String> story = IntStream.range(0, STEPS)
+                .mapToObj(_ ->
+                        Optional.ofNullable(catchThrowableOfType(DebtJudge.Disagreement.class, life::forgetfulStep)))
+                .flatMap(Optional::stream)
+                .map(wrong -> wrong.getMessage().lines().toList())
+                .filter(lines -> lines.getFirst().contains("got DONE"))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(story.getFirst()).isEqualTo("REFUND got DONE, and the model expects a refusal");
+        assertThat(story)
+                .filteredOn(line -> line.matches(".*account=1,.*BILL, party=2,.*DONE.*"))
+                .hasSize(1);
+        assertThat(story)
+                .filteredOn(line -> line.matches(".*account=1,.*REFUND, party=2,.*amount=10,.*DONE.*"))
+                .hasSize(2);
+    }
+
+    @Test
+    void theyAgreeInForgetfulTownsOfVersion3() {
+        seeds().filter(seed -> seed % 4 == 0).forEach(seed -> {
+            var life = new DebtLife(seed, Version.THIRD, seen::add);
+            assertThatCode(() -> IntStream.range(0, STEPS).forEach(_ -> life.forgetfulStep()))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
+        });
     }
 
     private DebtLife inVersion2(long seed) {
