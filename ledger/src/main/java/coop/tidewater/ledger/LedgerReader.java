@@ -148,7 +148,7 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
 
     /** Whether that is the record of a post of a full page, which this node need not hold. */
     public boolean confirms(long post, Operation.Erase.Authorship proof) {
-        return books().state().certifiedPosts().confirms(post, proof);
+        return holder.reading(() -> books().state().certifiedPosts().confirms(post, proof));
     }
 
     /** Whether an action could still take a position, as far as the certified state shows. It checks no signature. */
