@@ -330,7 +330,6 @@ class ComingBackTest {
     }
 
     @Test
-    @ExpectedToFail(value = "attack5-2: too many nodes listen at once", withExceptions = AssertionError.class)
     void alsoIfTheNextGoesWhileItListens() {
         replaceADiskEvery(5);
     }
