@@ -190,6 +190,51 @@ class BeyondAThirdTest {
         assertThat(readablePosts(network)).hasSize(2 * Post.PER_PAGE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 1", "4, 0", "8, 2"})
+    void backupsOfTheShardsBringBackAPeriodThatWasCodedAgainSince(int seats, int survivors) {
+        ShardedNetwork network = withHistory(4, 0);
+        List<ShardDisk> backups =
+                network.peers.values().stream().map(peer -> peer.shards.copy()).toList();
+        network.erase(5);
+        network.settle();
+        while (network.peers.size() < seats) {
+            network.admit();
+            network.run(20_000);
+            network.settle();
+        }
+        List<String> ofPeriod0 = backups.getFirst().names().stream()
+                .filter(name -> name.startsWith("0/0-"))
+                .toList();
+        assertThat(network.peers.get(0).shards.names().containsAll(ofPeriod0)).isFalse();
+
+        network.peers.forEach((seat, peer) -> {
+            peer.shards.names().stream()
+                    .filter(name -> seat >= survivors && name.startsWith("0/0-"))
+                    .forEach(peer.shards::delete);
+            if (seat < backups.size()) {
+                ofPeriod0.forEach(name ->
+                        peer.shards.put(name, backups.get(seat).get(name).orElseThrow()));
+            }
+            peer.start(peer.store);
+        });
+        network.run(200_000);
+
+        assertThat(readablePosts(network)).hasSize(2 * Post.PER_PAGE - 1);
+        network.settle();
+        network.requireNothingLost();
+        assertThat(network.isOnAnyShard(5)).isFalse();
+    }
+
+    @Test
+    void aLostPeriodHasNoMargin() {
+        ShardedNetwork network = withHistory(4, 0);
+        loseTheShardsFrom(1, network);
+        network.run(60_000);
+
+        assertThat(network.peers.get(1).health.periodsByMargin().firstKey()).isNegative();
+    }
+
     @Test
     void erasuresFromTheRemainsOfALostPeriodSpareEveryOtherPostThatCouldBeRead() {
         ShardedNetwork network = withHistory(7, 0);

@@ -14,6 +14,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -100,7 +101,12 @@ final class PeriodTask {
         return done.isEmpty() && clock.nowMillis() >= retryMillis;
     }
 
-    boolean keepsFailing() {
+    /** If it is the others' shards that are lacking, an earlier edition may be all that is left. */
+    boolean keepsFailingByItself() {
+        return keepsFailing() && !hasLackedShards;
+    }
+
+    private boolean keepsFailing() {
         return failures >= FAILURES_UNTIL_TOLD / 2;
     }
 
@@ -208,6 +214,10 @@ final class PeriodTask {
         if (failures % 4 == 0 && (isDoubted || hasLackedShards)) {
             return maker.first(number, period.span(), edition, isDoubted);
         }
+        List<Hash> earlier = isDoubted && failures % 4 == 1 && claim.isEmpty() ? earlierEditions(period) : List.of();
+        if (!earlier.isEmpty()) {
+            return again(earlier.get(failures / 4 % earlier.size()), edition);
+        }
         Optional<Hold.Claim> vouchedFor = leadingClaim(edition).filter(_ -> failures % 2 == 1);
         if (vouchedFor.filter(Hold.Claim::holds).isPresent()) {
             return hold(vouchedFor.get().digest());
@@ -217,9 +227,23 @@ final class PeriodTask {
                 .or(() ->
                         forgottenEdition(period).filter(_ -> failures % 4 != 2).map(Hold.Claim::digest))
                 .or(() -> period.seal().map(Period.Seal::digest))
-                .map(source ->
-                        tools.mender.mend(number, source, height).thenCompose(mended -> maker.again(mended, edition)))
+                .map(source -> again(source, edition))
                 .orElseGet(() -> maker.first(number, period.span(), edition, true));
+    }
+
+    private CompletableFuture<Holding> again(Hash source, Period.Edition edition) {
+        return tools.mender.mend(number, source, height).thenCompose(mended -> tools.maker.again(mended, edition));
+    }
+
+    /** A backup may have brought them back. */
+    private List<Hash> earlierEditions(Period period) {
+        Period.Seal seal = period.seal().orElseThrow();
+        return tools.stripes.shelf().headsOf(number).values().stream()
+                .filter(head -> head.stamp().height() < seal.height()
+                        && head.contents().span().equals(period.span()))
+                .map(head -> head.contents().claim().digest())
+                .filter(digest -> !digest.equals(seal.digest()))
+                .toList();
     }
 
     /** The newest edition that it has in place of the sealed one, if a rescue may have given up that edition's seal. */

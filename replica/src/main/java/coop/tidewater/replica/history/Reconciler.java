@@ -236,7 +236,7 @@ public final class Reconciler {
         task.forgetIfOutdated();
         task.followTheLead(period);
         if (task.isDue() && mayBegin(period)) {
-            if (task.keepsFailing()) {
+            if (task.keepsFailingByItself()) {
                 sweeper.dropErasedIfOutdated(number, period);
             }
             task.begin(period, () -> tasks.remove(number));

@@ -149,7 +149,12 @@ final class ShelfSurvey {
                     seal.holders(),
                     seats -> Period.seated(seats, roster)
                             - (int) failing.stream().filter(seats::contains).count());
-            ofFolder.merge(holders - StripeLayout.dataShardsOf(seal.claim().shards()), 1L, Long::sum);
+            ofFolder.merge(
+                    lost.get(number)
+                            ? -1
+                            : holders - StripeLayout.dataShardsOf(seal.claim().shards()),
+                    1L,
+                    Long::sum);
         }
         margins.put(next, ofFolder);
     }
