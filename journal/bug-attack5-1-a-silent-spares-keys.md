@@ -19,3 +19,6 @@
 **A lead that was no bug.** A clone that tries the old keys does not halt. It gives them up at the original's first event, and waits with the new ones (`KeysBeforeTheVoteTest`).
 
 **What stays.** A machine that was running on the old keys when the new ones were made goes back to them at each start. If its seat has moved meanwhile to a spare that is silent, nothing tells it so. The spare then [halts when it returns](bug-attack5-2-a-copy-from-a-backup-signed.md).
+
+Neither rest can be mended without the other bug. With a silent spare and with none, a node has the same files and hears the same, and it must take the keys in the one case and leave them in the other.
+`KeyChoiceTest.norThoseThatASilentSpareHasTakenSince` and `itGoesOnWithKeysThatWereRetiredWhileItWasStoppedIfThereIsNoSpare` are expected to fail.

@@ -29,7 +29,7 @@ The counts lie in the owners' trees, since a new table would have kept the last 
 
 - An action with no expiry or a distant one. No library signs one that names a number, unless asked to. It is the very bytes that a program of version 2 would sign after the rescue for the new thing, so no rule can refuse only the one. `RenumberedTest.norIfMoreWere` is expected to fail.
 - A new action with a number that was written down before the rescue. It too is the very bytes of one that means the new thing.
-- A second rescue that is over within 93 s of the signing of such a longer-lived action, or a signer's clock that is fast by more than the rescue took and, before a first rescue, ten minutes. The outbox still withholds those.
+- A second rescue that is over within 93 s of the signing of such a longer-lived action, or a signer's clock that is fast by more than the rescue took and, before a first rescue, ten minutes. The outbox still withholds those. Their bytes too are those of a later, rightful action. `norIfASecondRescue…` and `norIfItsSignersClockWasFast` are expected to fail.
 
 **Tests.** `RenumberedTest.theLostPaymentDoesNotPayHim`, `anActionThatWasSignedBeforeTheRescue…` and `norAfterASecondRescue`, each seen to fail. On real nodes, `web/browser/rescue.test.ts` has the outbox withhold the lost actions, and then sends their bytes all the same.
 

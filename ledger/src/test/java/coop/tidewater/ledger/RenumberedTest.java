@@ -69,6 +69,31 @@ class RenumberedTest {
         assertOnlyNewActionsCanDo(after, ledger);
     }
 
+    /** Such an action is the very one that a right clock gives after the rescue. */
+    @Test
+    @ExpectedToFail(value = "bug-operate2-1: its expiry makes it look new", withExceptions = AssertionError.class)
+    void norIfItsSignersClockWasFast() {
+        Ledger ledger = rescued();
+        town.pass(MINUTE_MILLIS);
+
+        assertThat(verdictsOn(onNewThings("erin", ledger), oldExpiryMillis + 5 * MINUTE_MILLIS, ledger))
+                .doesNotContain(Verdict.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-operate2-1: its expiry makes it look new", withExceptions = AssertionError.class)
+    void norIfASecondRescueIsOverWithinSeconds() {
+        Ledger ledger = rescued();
+        town.pass(MINUTE_MILLIS);
+        enrol("erin", ledger);
+        long expiryMillis = town.nowMillis() + Restart.LONGEST_LIFE.toMillis() + MINUTE_MILLIS;
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+        town.pass(MINUTE_MILLIS / 2);
+
+        assertThat(verdictsOn(onNewThings("fred", ledger), expiryMillis, ledger))
+                .doesNotContain(Verdict.DONE);
+    }
+
     @Test
     void norWithdrawsAnApprovalOfANewProposal() {
         Ledger ledger = rescued();

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyChoiceTest {
     private final Path present;
@@ -117,6 +118,28 @@ class KeyChoiceTest {
 
         new RetiredKeys(present).retire(new NodeFolder(present.getParent()).isRunning());
         NodeKeys.generate().write(present);
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
+    }
+
+    @Test
+    @ExpectedToFail(value = "operate3-3: it cannot know that there is no spare", withExceptions = AssertionError.class)
+    void itGoesOnWithKeysThatWereRetiredWhileItWasStoppedIfThereIsNoSpare() throws IOException {
+        runHereOnTheOldKeys();
+        Files.move(retired, present, StandardCopyOption.REPLACE_EXISTING);
+
+        new RetiredKeys(present).retire(false);
+        NodeKeys.generate().write(present);
+
+        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
+    }
+
+    @Test
+    @ExpectedToFail(value = "attack5-1: nothing tells it of a silent spare", withExceptions = AssertionError.class)
+    void norThoseThatASilentSpareHasTakenSince(@TempDir Path spare) throws IOException {
+        runHereOnTheOldKeys();
+
+        new RetiredKeys(Files.copy(retired, spare.resolve("node.key"))).noteRunningHere(NodeKeys.read(retired));
 
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
     }
