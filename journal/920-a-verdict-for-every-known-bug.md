@@ -5,17 +5,17 @@ The [index](README.md#bugs-of-version-2) has the entries. Those that change a bl
 
 | Verdict | Ids |
 |---|---|
-| Mended | fulldisk-1, storage-1 to 8, order-1, review-1, shards-1 and 2, archive-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2 and 3, core2-2, core3-3 and 4, core4-1 to 3, core5-1 to 3, clients2-1 to 10, clients3-1 to 6, clients4-1 to 5, clients5-1 to 7, operate2-2 and 3, operate3-1, 2 and 4, operate4-1 to 4, operate5-1 to 4, upgrade-1, model-1 to 7, version 1's spellings of a rent, an unnoticed hang-up, attack1-1 and 2, attack2-1 to 3, attack3-1, attack4-1, attack5-3 to 5, attack6-1 to 7, attack7-2 and 3. k-4, 7, 8, 12, 14, 15, 19, 22, 25, 27, 28, 32, 35, 37, 40, 43, 44, 45, 46, 50, 52, 54, 59, 69, 71, 79, 91, 96, 101 |
+| Mended | fulldisk-1, storage-1 to 8, order-1, review-1, shards-1 and 2, archive-1, history-1 and 2, operate-1 to 3, rules-1 to 10, user-1 and 2, outside-1 to 9, clients-1 to 11 (there is no clients-8), page-1 to 4, door-1 and 2, promises-2 and 3, core2-2, core3-3 and 4, core4-1 to 3, core5-1 to 3, clients2-1 to 10, clients3-1 to 6, clients4-1 to 5, clients5-1 to 7, operate2-2 and 3, operate3-1, 2 and 4, operate4-1 to 4, operate5-1 to 4, upgrade-1, model-1 to 7, version 1's spellings of a rent, an unnoticed hang-up, attack1-1 and 2, attack2-1 to 3, attack3-1, attack4-1, attack5-3 to 5, attack6-1 to 7, attack7-2 to 4, attack8-1, attack9-1 and 2, clients6-1 and 3 to 6, core6-2 and 3, operate6-1. k-4, 7, 8, 12, 14, 15, 19, 22, 25, 27, 28, 32, 35, 37, 40, 43, 44, 45, 46, 50, 52, 54, 57, 59, 69, 71, 79, 91, 96, 101 |
 | Mended as far as is possible, by the argument in its entry | core3-2. k-1, 2, 3, 18, 23, 31, 66, 73 |
-| Mended in part | core2-1, core3-1, operate2-1, operate3-3 (only for keys made beside a running node), operate4-5 (a pause of 10 s stays), model-8, attack3-2, attack5-1 and 2, attack8-1. k-5 (a century in place of ten years), 9, 10, 11, 16, 17, 26, 38, 42, 56, 58, 60, 64, 70, 75, 76, 78, 81, 86, 87, 93, 103, 106 |
+| Mended in part | core2-1, core3-1, operate2-1, operate3-3 (only for keys made beside a running node), operate4-5 (a pause of 10 s stays), model-8, attack3-2, attack5-1 and 2, clients6-2, core6-1 (only for treasuries), disasters-1. k-5 (a century in place of ten years), 9, 10, 11, 16, 17, 26, 38, 42, 56, 58, 60, 64, 70, 75, 76, 78, 81, 82, 83, 85, 86, 87, 88, 89, 90, 92, 93, 94, 103, 106 |
 | No bug any more, by reading: an earlier commit has the mend | k-36, 49, 62, 65 |
 | No bug: nothing is paid twice or called paid, and the manual says what is owed | k-6, 21, 33, 34 |
 | No fix is possible, by the argument in its entry | k-13 ([680](680-every-key-is-a-file.md)), 20, 29, 30, 39, 67, 68, 72, 74, 77 |
-| A fix was built, and is not in the product | promises-1 and k-24 (it doubles the wait), k-48 (it slows recovery, and leaves 19 s), k-63 (four designs failed on real nodes), the rest of core2-1 (attack7-1 showed that it did not work) |
-| Open. Its entry has a cause or a design, but no fix was tried | attack7-4, which k-76's fix caused. k-41, 51, 53, 57, 61, 80, 82, 83, 84, 85, 88, 89, 90, 92, 94, 95 |
+| A fix was built, and is not in the product | promises-1 and k-24 (it doubles the wait), k-48 (it slows recovery, and leaves 19 s), k-63 (four designs failed on real nodes), k-53 (five overloads of six were worse), k-84 (rivals passed its screen) |
+| Open. Its entry has a cause or a design, but no fix was tried | k-41, 51, 61, 80, 95 |
 | Figures of speed or size, which were not measured again | k-55, 97, 98, 100, 102, 105 |
 | Not reproduced: [six runs](bug-k-71-a-third-could-spend.md) with a whole machine each held the peak. `phones.json` was not run | k-99 |
-| No time | k-47, 104 |
+| No time | attack11-1 to 4. k-47, 104 |
 
 The browser test of news covers k-36, and `LostSnapshotTest` k-65. The finds whose names begin with *attack* came from attacks on fixes, and most are told in the entries of those.
 

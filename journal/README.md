@@ -688,6 +688,12 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [clients5-3, 4 and 7](bug-clients5-3-and-4-gaps-in-the-second-folders-guard.md) A second folder still paid a part, an unread reference or a link again
 - [clients5-5](bug-clients5-5-a-leaving-key-heard-of-payments.md) A key that was being removed still got pushes about payments
 - [clients5-6](bug-clients5-6-ended-bylaws-refund-too-much.md) Ended bylaws gave back too much memory, which halted every node
+- [clients6-1](bug-clients6-1-a-column-called-credits.md) A column called Credits was paid in place of the balance
+- [clients6-2](bug-clients6-2-a-placeholder-for-a-value.md) A formula's placeholder was read as its value
+- [clients6-3](bug-clients6-3-a-treasury-and-an-invoice-to-anybody.md) A treasury was told that an open invoice is not open
+- [clients6-4](bug-clients6-4-a-liar-that-refuses-every-pass.md) One liar made the Java client ask it until memory ran out
+- [clients6-5](bug-clients6-5-a-trusted-reader-on-a-slow-link.md) A mirror on a slow link never caught up, and blamed its key
+- [clients6-6](bug-clients6-6-a-record-paid-twice.md) The page paid for one record twice, with no warning
 - [clients-1](bug-clients-1-the-feed-stopped-at-a-bounce.md) The TypeScript feed stopped for good at a bounced rent
 - [clients-2](bug-clients-2-a-true-statement-was-rejected.md) `commons verify` rejected the TypeScript library's true statement
 - [clients-3](bug-clients-3-a-request-was-paid-twice.md) A request was paid twice, by the command's own advice
@@ -710,6 +716,9 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [core4-2 and core4-3](bug-core4-2-a-spare-approval-stayed.md) What bylaws left behind
 - [core5-1 and core5-2](bug-core5-1-and-2-a-run-paid-a-retired-number.md) A run paid a retired number
 - [core5-3](bug-core5-3-evidence-replaced-a-key.md) `roster export-evidence` replaced any file, even a key
+- [core6-1](bug-core6-1-a-checked-payment-missed-its-invoice.md) A treasury's checked payment missed its invoice
+- [core6-2](bug-core6-2-an-approval-outlived-its-debt.md) An officer's approval outlived its debt
+- [disasters-1](bug-disasters-1-a-copy-replaced-the-only-history.md) A rescue's advice replaced the only copy of old history
 - [door-1](bug-door-1-a-killed-mirror-lost-warnings.md) A killed mirror lost the warning that keys had changed
 - [door-2](bug-door-2-a-removed-key-kept-hearing.md) A key that had left an account still got its pushes
 - [fulldisk-1](bug-fulldisk-1-full-disks-on-every-node.md) Full disks on every node lost all receipts
@@ -738,6 +747,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-31](bug-k-31-a-feed-left-entries-out.md) A node could leave entries out of an account's feed in TypeScript
 - [k-32](bug-k-32-forecasts-before-the-move.md) Before the move, a change of keys was forecast to keep the rent that it ended
 - [k-35](bug-k-35-an-audit-failed-a-sound-page.md) An audit could fail a sound page that was being written
+- [k-38](bug-k-38-accounts-that-became-dates.md) Excel made dates of the accounts 1 to 12 in our exports
 - [k-41](bug-k-41-rounds-with-no-seat-to-spare.md) At 300 real nodes, the p99 was 7.3 s under crashes
 - [k-42](bug-k-42-retries-keep-starved-nodes-down.md) Retries kept starved nodes down long after the load had fallen
 - [k-44 and k-46](bug-k-44-seeds-whose-history-stood-still.md) Seeds in which motions failed, or a node did not keep up
@@ -748,6 +758,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-53](bug-k-53-a-receipt-for-each-copy.md) Goodput falls in an overload
 - [k-54](bug-k-54-a-ledger-that-gained-nothing.md) A node that returned into an overload stayed behind
 - [k-56](bug-k-56-a-slow-peer-holds-up-the-move.md) One slow peer could hold up a node's move for hours
+- [k-57](bug-k-57-nobody-saved-the-last-block.md) If no node had saved version 1's last block, the move needed a rescue
 - [k-58](bug-k-58-a-rescue-can-be-held-up.md) A rescue can be held up
 - [k-59](bug-k-59-one-bad-checksum.md) One bad checksum made a node distrust its whole disk
 - [k-63](bug-k-63-a-storm-of-handshakes.md) A stall starts a storm of TLS handshakes that lasts as long as the load
@@ -763,14 +774,24 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [k-76](bug-k-76-a-delay-ran-on-in-a-stall.md) A delay ran on in a stall
 - [k-79](bug-k-79-a-removed-device-in-a-large-space.md) A removed device read on in a large closed space
 - [k-81](bug-k-81-a-leaving-key-read-on.md) A stolen key read on until its removal was due
+- [k-82](bug-k-82-an-overheard-pass.md) Whoever overheard a pass could read with it for an hour
+- [k-83](bug-k-83-actions-carried-for-nothing.md) A member had each node carry 5 MiB an hour for nothing
 - [k-84, k-85 and k-88 to k-90](bug-k-84-floods-that-stay.md) Floods that stay
+- [k-85](bug-k-85-a-flood-pushed-peers-out.md) A flood from hundreds of networks kept peers from linking
 - [k-86, k-83, k-92 and k-95](bug-k-86-crowded-blocks-and-small-leaks.md) Crowded blocks, small leaks and nuisances
+- [k-86](bug-k-86-pay-runs-crowded-out.md) A dozen co-ops kept all others' pay runs out of every block
 - [k-87 and k-91](bug-k-87-long-json-and-key-updates.md) Long JSON and TLS key updates held the clients' thread
+- [k-88](bug-k-88-pages-fetched-for-junk.md) Nodes fetched pages for actions that take no position
+- [k-89](bug-k-89-a-liar-used-up-relaying.md) One liar could use up a node's share for relaying
+- [k-90](bug-k-90-a-forgery-charged-its-batch.md) Honest connections paid for the time that another's forgery took
+- [k-92](bug-k-92-small-leaks.md) Small leaks
 - [k-93](bug-k-93-a-forger-learns-used-numbers.md) A forger learns which numbers an account has used
+- [k-94](bug-k-94-erased-texts-that-stay.md) Erased texts that stay
 - [k-95 and k-30](bug-k-95-sealing-and-bounces.md) Sealing and bounces
 - [k-96](bug-k-96-a-lost-proof-of-a-fork.md) The proof of a fork was lost if all who held it restarted
 - [k-103](bug-k-103-a-hoard-signs-for-a-probe.md) The simulator's hoards forged a probe's action
 - [k-106](bug-k-106-a-stale-pid-and-old-rescue-papers.md) A stale `pid` file, and version 1's rescue papers
+- [k-106](bug-k-106-an-unused-roll-and-a-position-beyond-the-order.md) An unused roll, and a position beyond the order
 - [model-1 to 3](bug-model-1-to-3-rents-without-room-and-after-an-upgrade.md) Rents without room, and after an upgrade
 - [model-4 and 6](bug-model-4-and-6-parts-and-held-arrears.md) Parts and held arrears
 - [model-5](bug-model-5-no-sealed-payment-after-a-forgiven-rent.md) No sealed payment went to a landlord whose rent was forgiven and had ended
@@ -790,6 +811,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [operate5-1](bug-operate5-1-a-second-outage-lost-texts.md) A second outage lost the texts of posts with receipts
 - [operate5-2 and 3](bug-operate5-2-and-3-a-runs-rows-without-receipts.md) Rows of a resumed run had no position or receipt
 - [operate5-4](bug-operate5-4-audit-after-a-lost-text.md) `audit` failed a sound folder after a text was given up
+- [operate6-1](bug-operate6-1-a-backup-of-an-earlier-edition.md) A backup of the shards did not bring back a period that was coded again since
 - [operate-1](bug-operate-1-prune-before-the-move.md) `prune` locked a node of version 1 out of its network
 - [operate-2](bug-operate-2-an-unpaid-rent-called-paid.md) In the month of the move, an unpaid rent was called paid
 - [operate-3](bug-operate-3-no-new-node-key.md) `coop init --new-node-key` made no key

@@ -1062,7 +1062,11 @@ class RescuePlansTest {
         each("offer", ALL);
         plan(BEST);
         each("endorse", ALL);
-        assertThat(fails("lock", BEST)).contains("fewer than 2 nodes have a current state");
+        assertThat(fails("lock", BEST))
+                .contains(
+                        "fewer than 2 nodes have a current state",
+                        "[" + BEST + "] to 1 more",
+                        "nodes that have lost their data");
         assertNobodySigns();
 
         lendLedger(node(BEST).data(), STALE);

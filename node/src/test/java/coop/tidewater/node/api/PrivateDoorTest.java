@@ -417,7 +417,7 @@ class PrivateDoorTest {
 
     @Test
     void aStreamThatWasOverheardAndIsPlayedAgainOpensNothing() throws Exception {
-        try (var tap = new Wiretap()) {
+        try (var tap = new OverhearingProxy()) {
             Endpoint tapped = Endpoint.plain(tap.address());
             var behind = node.alsoServe(new Privacy(false, Set.of(), List.of(tapped.authority())))
                     .address();

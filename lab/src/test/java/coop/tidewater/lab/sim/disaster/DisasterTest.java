@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DisasterTest {
     private static final int SEEDS = 64;
@@ -37,6 +38,14 @@ class DisasterTest {
                         "followers_left_behind",
                         "late_returns",
                         "rescues_that_gave_blocks_up");
+    }
+
+    @Test
+    @Tag("long")
+    @ExpectedToFail(value = "bug-disasters-1: these are open", withExceptions = AssertionError.class)
+    void openSeeds() {
+        assertThat(LongStream.of(13000840, 13001259).mapToObj(seed -> Disaster.run(seed, _ -> {})))
+                .anyMatch(result -> result.violations().isEmpty());
     }
 
     @Test

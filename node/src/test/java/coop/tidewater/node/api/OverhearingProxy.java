@@ -22,12 +22,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Passes one stream on to a node, and keeps what its client sends. */
-final class Wiretap implements AutoCloseable {
+final class OverhearingProxy implements AutoCloseable {
     private final ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final ByteArrayOutputStream heard = new ByteArrayOutputStream();
 
-    Wiretap() throws IOException {}
+    OverhearingProxy() throws IOException {}
 
     InetSocketAddress address() {
         return (InetSocketAddress) port.getLocalSocketAddress();
