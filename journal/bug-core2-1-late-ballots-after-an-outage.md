@@ -30,10 +30,10 @@ That run also shows that a carrier whose clock stood still during the outage is 
 A late ballot under an honest judge is the same round as a timely one under a lying judge. So the judge is believed only if the block is at least 20 s before the close. A node carries a ballot again after six rounds, and in the last 20 s no judge can hold it back.
 A forwardee is no longer blamed for a ballot that came to nothing, or lying judges could have made a busy node shun its honest peers.
 
-**Tests.** `MembersVotesTest.norIfItsCarriersClockStoodStill` and `lyingJudgesCanDelayABallotButNotMakeItLate`, and `MempoolTest.aBallotThatCameToNothing…`. They were not run without the fix; the first two need its parameter. The naive twin checks the judge's time.
+**Tests.** `MembersVotesTest.norIfItsCarriersClockStoodStill` and `lyingJudgesCanDelayABallotButNotMakeItLate`, and `MempoolTest.aBallotThatCameToNothing…`. The first two fail if a prepared block's key lacks the judge's time, and the third if ballots are blamed. The naive twin checks the judge's time.
 
 **On real nodes the gain was not shown.** One of four was down, and another was paused with both its clocks until after the close, and then given the ballot. Of the stalls that began 20 s or more before the close, 3 of 11 counted it before the fix, and 1 of 11 after.
-That is too few to tell the two apart, and the ballot often missed the stalled round. Seven more trials got no verdict from an overloaded machine.
+That is too few to tell the two apart, and the ballot often missed the stalled round. Of the later stalls, none of two counted it before, and two of three after. Six more trials got no verdict from an overloaded machine.
 
 **Cost.** A lying judge, or one with a fast clock, delays its block's ballots by six rounds. If those take over 20 s, a ballot can miss the close by that.
 
