@@ -11,4 +11,17 @@ Four real nodes ran on one quiet machine of 32 cores (AMD EPYC), in turn with ve
 
 Each run receipted all 1,279,515 actions, and kept every promise. In the worst, the machine's processors waited 76 s for their host, against at most 13 s in the others. That may be its cause, but it was not shown.
 
-No cost stands out from the noise. This does not measure rents, closed spaces, 300 seats, or any fix after that commit. The entries of single bugs have their own costs, of which [k-79's](bug-k-79-a-removed-device-in-a-large-space.md) is the largest that was measured.
+Later fixes, among them `checking = all` ([k-71](bug-k-71-a-third-could-spend.md)), were measured in the same way. Each pair of rows ran in turn:
+
+| Commit | p50 / p99 in ms |
+|---|---|
+| `320b110c` | 142 / 313; 137 / 279; 151 / 471 |
+| `35922932` | 156 / 485; 150 / 1,106; 145 / 807 |
+| `44199865` | **2,834 / 8,716**; 140 / 315; 153 / 492 |
+| `35922932` | 154 / 404; 155 / 791; 144 / 375 |
+| `320b110c` | 141 / 684; 140 / 297; 149 / 881 |
+| `35922932` with `checking = shared` | **13,500 / 24,117**; 151 / 420; 143 / 442 |
+
+In the bold runs the processors waited 304 and 671 s for their host. The threads that check signatures take 0.66 of a core with the new default, and 0.26 with the old. The p50 is about 10 ms higher. The p99 was worse in all of the first three turns, but version 2's own ranges from 279 to 881, so that cost is not settled.
+
+This does not measure rents, closed spaces or 300 seats. The entries of single bugs have their own costs, of which [k-79's](bug-k-79-a-removed-device-in-a-large-space.md) is the largest that was measured.
