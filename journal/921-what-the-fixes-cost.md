@@ -21,7 +21,9 @@ Later fixes, among them `checking = all` ([k-71](bug-k-71-a-third-could-spend.md
 | `35922932` | 154 / 404; 155 / 791; 144 / 375 |
 | `320b110c` | 141 / 684; 140 / 297; 149 / 881 |
 | `35922932` with `checking = shared` | **13,500 / 24,117**; 151 / 420; 143 / 442 |
+| `320b110c` | 188 / 2,228; 138 / 240; 142 / 303 |
+| With all fixes, `891a8cca` | 169 / 893; 171 / 1,073; 143 / 533 |
 
-In the bold runs the processors waited 304 and 671 s for their host. The threads that check signatures take 0.66 of a core with the new default, and 0.26 with the old. The p50 is about 10 ms higher. The p99 was worse in all of the first three turns, but version 2's own ranges from 279 to 881, so that cost is not settled.
+In the bold runs the processors waited 304 and 671 s for their host. The threads that check signatures take 0.66 of a core with the new default, and 0.26 with the old. In the last pair, the medians are 142 / 303 ms and 2.93 cores against 169 / 893 ms and 3.45 cores, of four. With that default the p99 was worse than version 2's in five turns of six.
 
 This does not measure rents, closed spaces or 300 seats. The entries of single bugs have their own costs, of which [k-79's](bug-k-79-a-removed-device-in-a-large-space.md) is the largest that was measured.
