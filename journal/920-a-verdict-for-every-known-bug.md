@@ -15,7 +15,7 @@ The [index](README.md#bugs-of-version-2) has the entries. Those that change a bl
 | Open. Its entry has a cause or a design, but no fix was tried | k-41, 51, 61, 80, 95 |
 | Figures of speed or size, which were not measured again | k-55, 97, 98, 100, 102, 105 |
 | Not reproduced: [six runs](bug-k-71-a-third-could-spend.md) with a whole machine each held the peak. `phones.json` was not run | k-99 |
-| No time | attack11-1 to 4. k-47, 104 |
+| No time | attack11-1 to 4, [attack13-1](bug-core6-1-a-checked-payment-missed-its-invoice.md). k-47, 104 |
 
 The browser test of news covers k-36, and `LostSnapshotTest` k-65. The finds whose names begin with *attack* came from attacks on fixes, and most are told in the entries of those.
 

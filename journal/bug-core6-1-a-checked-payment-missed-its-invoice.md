@@ -8,3 +8,5 @@
 A member's own transfer needs no such word to pay a debt, and with it is still a payment under another name. The page had advised the word after any *cannot tell*, and now does so only if paying by hand is refused too.
 
 **Test.** `OwedOrPaidTest.norOfTheNameOfTheInvoiceThatItPays` was seen to fail. The tester's script passes.
+
+**Open (attack13-1).** A tester of this fix showed on real nodes that such a treasury gets *cannot tell* for an invoice that was forgiven, and that `(checked)` then pays it. By reading, so it does for one that was paid in another way. `payFrom` asks about the doubt before the claims, and takes the plain name only for an open claim. The fix to try is to let a settled claim answer first. It has no expected failure.
