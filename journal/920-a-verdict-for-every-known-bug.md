@@ -37,3 +37,5 @@ The browser test of news covers k-36, and `LostSnapshotTest` k-65. The finds who
 - The model of debts accepts *cannot tell* in two more cases, and no scenario shares the checking of signatures any more.
 
 **A planted bug,** `wishes-out-of-turn`, depends on the millisecond at which a wish arrives, and `InsistentLiarTest` passed with it after the fixes; why was not traced. That test is unchanged, and a new case of `TempoTest` catches the bug.
+
+**Not settled.** After the last fix, a check of clients' records failed one of 109 checks, under promise 21, as it had before attack7-4's fix. Its model of stalls had not been adapted to that fix, which may be why. And operate6-1's fix failed once with backups that were taken at different times, with erasures between: by reading, each seat then has another edition.
