@@ -51,16 +51,23 @@ final class Checkpointer {
         savedAheadHeight = block.header().height();
     }
 
+    boolean isSavedAhead(long height) {
+        return height <= savedAheadHeight;
+    }
+
     /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
     void publish(Receipts receipts, BlockMaker.Link link) {
         var withBlock = new Batch();
-        if (receipts.block().header().height() > savedAheadHeight) {
+        BlockHeader header = receipts.block().header();
+        if (!isSavedAhead(header.height())) {
             History.save(receipts.block(), link, withBlock);
         }
         advance(receipts, link, withBlock, () -> disk.submitInBulk(withBlock));
-        BlockHeader header = receipts.block().header();
         if (header.endsEpoch()) {
             sync(); // Events of the next epoch must never be on a disk that lacks its roster.
+        } else if (isSavedAhead(header.height())) {
+            lastSynced = header;
+            durable = state.anchor();
         } else if (cadence.blocksBetween(lastSynced, header) >= cadence.blocksPerSync()) {
             startSync();
         }

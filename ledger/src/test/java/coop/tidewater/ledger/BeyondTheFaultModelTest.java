@@ -38,6 +38,21 @@ class BeyondTheFaultModelTest {
         assertThat(open(disk).receipt(payment)).isPresent();
     }
 
+    /** Its node has no events for it, so the later rounds in its log would hang from nothing. */
+    @Test
+    void soDoesOneWithoutActionsAndTheLedgerSaysSo() {
+        town.order(ledger);
+        Block empty = ledger.blocks(1, 0).getFirst();
+        MemoryStore disk = town.founded.copy();
+        Ledger follower = open(disk);
+        follower.replay(empty);
+        follower.certify(empty.certified());
+
+        assertThat(follower.durable().header()).isEqualTo(empty.header());
+        disk.losePower();
+        assertThat(open(disk).certified().header()).isEqualTo(empty.header());
+    }
+
     @Test
     void soDoTheTextsThatItsNodeHadInItsOwnLog() {
         MemoryStore disk = town.founded.copy();

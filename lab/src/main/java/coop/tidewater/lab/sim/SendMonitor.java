@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Watches one replica, through all its lives, for what an honest node must never send. */
@@ -28,6 +30,9 @@ final class SendMonitor {
     private final Map<EventRef, Long> eventNeeds = new HashMap<>();
 
     private final Map<Long, Long> shareNeeds = new HashMap<>();
+
+    /** Of the blocks that it has taken from peers in this life. No events on its disk decide them. */
+    private final NavigableSet<Long> fetchedHeights = new TreeSet<>();
 
     private long heldEpoch;
     private long eventsLogged;
@@ -51,6 +56,7 @@ final class SendMonitor {
         onDisk.forEach(this::holds);
         eventNeeds.clear();
         shareNeeds.clear();
+        fetchedHeights.clear();
         eventsSynced = eventsLogged;
     }
 
@@ -83,6 +89,20 @@ final class SendMonitor {
         shareNeeds.put(height, decidingEvents);
     }
 
+    void fetched(long height) {
+        fetchedHeights.add(height);
+    }
+
+    /** The ledger would keep the blocks up to that one in a loss of power. */
+    void ledgerSynced(long height) {
+        fetchedHeights.headSet(height, true).clear();
+    }
+
+    /** The ledger forgets its uncertified blocks, and signs none until the snapshot is on its disk. */
+    void restores() {
+        fetchedHeights.clear();
+    }
+
     /** Nothing is expected of a liar. */
     void excuse() {
         isExcused = true;
@@ -102,6 +122,12 @@ final class SendMonitor {
                 && shareNeeds.getOrDefault(share.height(), 0L) > eventsSynced) {
             monitor.broken(
                     Promise.P1, "node " + node + " signed block " + share.height() + " before its events were on disk");
+        } else if (message instanceof Message.Share share
+                && fetchedHeights.floor(share.height()) instanceof Long fetched) {
+            monitor.broken(
+                    Promise.P1,
+                    "node %d signed block %d before block %d, which it fetched, was on disk"
+                            .formatted(node, share.height(), fetched));
         }
     }
 

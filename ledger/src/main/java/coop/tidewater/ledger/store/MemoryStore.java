@@ -27,6 +27,14 @@ public final class MemoryStore implements Store {
         return copy;
     }
 
+    /** Another disk with the least that a loss of power would leave of this one. */
+    public synchronized MemoryStore copyOfSynced() {
+        MemoryStore copy = copy();
+        copy.unsynced.addAll(unsynced);
+        copy.losePower();
+        return copy;
+    }
+
     public synchronized int unsyncedWrites() {
         return unsynced.size();
     }

@@ -64,6 +64,14 @@ public final class LateDisk {
         }
     }
 
+    /** Of the newest block that a rescue could get from this disk alone. */
+    public long reachableHeight() {
+        return engine.canApply()
+                ? engine.certified().header().height()
+                        + engine.applyDecided(logged, _ -> false).size()
+                : engine.certified().header().height();
+    }
+
     /** Writes the {@link GivenUpBlocks}, if there are any, and gives what to tell the operator. */
     public Optional<String> saveFrom(long restartHeight, Path folder) throws IOException {
         List<BlockHeader> decided = engine.canApply() ? decidedFrom(restartHeight) : List.of();

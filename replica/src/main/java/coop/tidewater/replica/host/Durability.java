@@ -8,11 +8,12 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.replica.Effects;
 
-/** Tells whether the event log is on disk up to some earlier moment, and whether a disk hangs. */
+/** Tells how far the event log and the ledger are on disk, and whether a disk hangs. */
 public final class Durability {
     private final Effects effects;
     private long requestedMark;
     private long syncedMark;
+    private long syncedHeight;
 
     /** Counted by sweeps and not by the clock, since a process that was paused says nothing against its disk. */
     private long waitedMillis;
@@ -54,6 +55,10 @@ public final class Durability {
         waitedMillis = 0;
     }
 
+    public void ledgerSynced(long height) {
+        syncedHeight = Math.max(syncedHeight, height);
+    }
+
     /** @param write the number of the one that is under way, or 0 */
     public void ledgerIsAt(long write) {
         if (write != ledgerWrite) {
@@ -78,5 +83,9 @@ public final class Durability {
 
     public boolean covers(long mark) {
         return mark <= syncedMark;
+    }
+
+    public boolean coversBlock(long height) {
+        return height <= syncedHeight;
     }
 }

@@ -17,8 +17,12 @@ import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.log.EventLog;
+import coop.tidewater.node.log.FolderDisk;
+import coop.tidewater.node.rescue.LateDisk;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.host.Clock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +30,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -167,6 +172,29 @@ final class Computer implements Platform, Clock {
                         ? ledger.certified().header().height()
                         : -1)
                 .orElse(wholeHeight);
+    }
+
+    /** That of the newest block that it could make again if it lost power now, and kept nothing that it has not synced. */
+    long recoverableHeight() {
+        var unused = new SplittableRandom(0);
+        var left = new Volume(unused);
+        Genesis genesis = federation.genesis();
+        try {
+            left.restore(left.path("/ledger"), volume.backUpSynced(ledgerFolder()));
+            left.restore(left.path("/events"), volume.backUpSynced(folder.data().resolve("events")));
+            var events = new ArrayList<Event>();
+            try (var log = new FolderDisk(left.path("/events"));
+                    Ledger ledger = Ledger.open(
+                            genesis,
+                            left.database(left.path("/ledger/database"), MemoryStore::new),
+                            Runnable::run,
+                            config.cadence())) {
+                EventLog.open(log, genesis.hash(), logSegmentBytes, unused, events::add);
+                return new LateDisk(ledger, events).reachableHeight();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Only while it is down. */

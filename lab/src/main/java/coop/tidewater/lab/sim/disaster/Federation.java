@@ -62,6 +62,7 @@ final class Federation implements AutoCloseable {
     private final Set<Computer> cutOff = new HashSet<>();
     private long lastNumber;
     private long heardPosition;
+    private boolean isIdle;
 
     /** Thrown to end a run in which a promise is broken. */
     static final class Broken extends RuntimeException {
@@ -145,9 +146,13 @@ final class Federation implements AutoCloseable {
         }
     }
 
-    private void act() {
+    /** While so, members do nothing unasked, and blocks are empty. */
+    void setIdle(boolean isIdle) {
+        this.isIdle = isIdle;
+    }
 
-        if (random.nextInt(LOOKS_PER_ACTION) == 0) {
+    private void act() {
+        if (!isIdle && random.nextInt(LOOKS_PER_ACTION) == 0) {
             submit(sign(
                     MEMBER,
                     random.nextBoolean()

@@ -23,6 +23,8 @@ import java.util.TreeMap;
 
 /** Checks what is promised however many disks are lost. Every node is honest. */
 final class HistoryMonitor {
+    private static final int BLOCKS_PER_SAMPLE = 256;
+
     private record Place(EpochId epoch, Slot slot) {}
 
     /** A disk that has lost nothing since so many losses. */
@@ -41,6 +43,9 @@ final class HistoryMonitor {
     private final NavigableMap<Long, Set<Disk>> signers = new TreeMap<>();
     private final Set<BlockHeader> givenUp = new HashSet<>();
     private final Map<Integer, Long> answeredHeights = new HashMap<>();
+
+    /** By node, the block whose share it has sent last. */
+    private final Map<Integer, Long> sharedHeights = new HashMap<>();
 
     /** @param supermajority of the largest roster that there will be */
     HistoryMonitor(int supermajority) {
@@ -61,10 +66,26 @@ final class HistoryMonitor {
                         "an honest node has signed " + event.ref().slot() + " of " + event.epochId() + " twice");
             }
         }
+        if (message instanceof Message.Share share && !sender.volume().hasDied()) {
+            requireRecoverable(sender, share.height());
+        }
         // A node that a rescue went without may sign the blocks of its own history again, but never answers from them.
         if (message instanceof Message.Share share
                 && sender.status().filter(NodeStatus::isServing).isPresent()) {
             signers.computeIfAbsent(share.height(), _ -> new HashSet<>()).add(new Disk(sender, sender.losses()));
+        }
+    }
+
+    /** Opening a copy of the disk is slow. So it looks wherever a node has skipped a block, and now and then. */
+    private void requireRecoverable(Computer signer, long height) {
+        long last = sharedHeights.getOrDefault(signer.id(), 0L);
+        sharedHeights.put(signer.id(), height);
+        if ((height > last + 1 || (height > last && height % BLOCKS_PER_SAMPLE == 0))
+                && signer.recoverableHeight() < height) {
+            findings.add(
+                    Promise.P1,
+                    "node %s has signed block %d, though a loss of power would take it back to %d"
+                            .formatted(signer, height, signer.recoverableHeight()));
         }
     }
 

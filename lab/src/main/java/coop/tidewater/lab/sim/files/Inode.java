@@ -20,6 +20,9 @@ sealed interface Inode {
     /** Synced, and with nothing shared that can change. */
     Inode copy();
 
+    /** Likewise, of the least that a loss of power would leave. */
+    Inode copyOfSynced();
+
     /** Each folder keeps some of its unsynced changes, the oldest first, whatever other folders and its own files keep. */
     final class Folder implements Inode {
         private final List<SortedMap<String, Inode>> versions = new ArrayList<>(List.of(new TreeMap<>()));
@@ -51,6 +54,13 @@ sealed interface Inode {
         public Folder copy() {
             var copy = new Folder();
             entries().forEach((name, entry) -> copy.entries().put(name, entry.copy()));
+            return copy;
+        }
+
+        @Override
+        public Folder copyOfSynced() {
+            var copy = new Folder();
+            versions.getFirst().forEach((name, entry) -> copy.entries().put(name, entry.copyOfSynced()));
             return copy;
         }
     }
@@ -124,6 +134,15 @@ sealed interface Inode {
 
         @Override
         public Bytes copy() {
+            return of(bytes, length);
+        }
+
+        @Override
+        public Bytes copyOfSynced() {
+            return of(overwritten == null ? bytes : overwritten, syncedLength);
+        }
+
+        private static Bytes of(byte[] bytes, int length) {
             var copy = new Bytes();
             copy.write(ByteBuffer.wrap(bytes), 0, length);
             copy.sync();
@@ -146,6 +165,11 @@ sealed interface Inode {
         @Override
         public Database copy() {
             return new Database(store.copy());
+        }
+
+        @Override
+        public Database copyOfSynced() {
+            return new Database(store.copyOfSynced());
         }
     }
 }

@@ -66,6 +66,12 @@ public final class Volume {
         return new Backup(found == null ? null : found.copy());
     }
 
+    /** The least that a loss of power would leave of it, if its own name is durable. */
+    public Backup backUpSynced(Path path) {
+        Inode found = find(path);
+        return new Backup(found == null ? null : found.copyOfSynced());
+    }
+
     /** Durably, in place of whatever is there. */
     public void restore(Path path, Backup backup) throws IOException {
         Inode contents = backup.contents;
