@@ -1,8 +1,11 @@
 /**
- * The {@code commons} command. Start at {@link Commons}. A class named for a command holds it and its options; those that
- * many commands share are in {@link Online}, {@link Offline}, {@link Sending} and {@link Acting}.
+ * The {@code commons} command. Start at {@link Commons}. A class named for a command holds it and its options.
  *
  * <pre>
+ * member/   the commands of members and officers
+ * operator/ the commands of operators
+ * audit/    checking receipts and ledgers
+ * options/  the options and steps that many commands share
  * sheet/    pay runs: each row of a CSV file, done once
  * founding/ the founders' shared folder, and what they import
  * demo/     the local network of 'commons up'

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.OutdatedException;
-import coop.tidewater.client.Version1Forms;
-import coop.tidewater.ledger.Founding;
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;

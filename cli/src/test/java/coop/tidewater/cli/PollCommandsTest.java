@@ -2,6 +2,7 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.member.Deadline;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import coop.tidewater.cli.member.Deadline;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;

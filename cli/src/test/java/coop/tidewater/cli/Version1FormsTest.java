@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.Version1Folder.Moment;
 import coop.tidewater.client.Verifier;
-import coop.tidewater.client.Version1Forms;
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.migrate.V1Ledger;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.protocol.action.Operation;

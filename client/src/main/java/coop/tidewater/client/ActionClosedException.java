@@ -15,7 +15,7 @@ public final class ActionClosedException extends LedgerException {
     private final Standing standing;
     private final long position;
 
-    ActionClosedException(Action action, Standing standing, long position) {
+    public ActionClosedException(Action action, Standing standing, long position) {
         super(Problem.of(standing, action));
         this.standing = standing;
         this.position = position;

@@ -1,6 +1,7 @@
 package coop.tidewater.client;
 
 import coop.tidewater.client.failover.FailoverPolicy;
+import coop.tidewater.client.transport.Attempts;
 import coop.tidewater.protocol.state.Governance;
 import java.time.Duration;
 import java.util.ArrayList;

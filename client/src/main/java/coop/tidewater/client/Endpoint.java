@@ -79,7 +79,7 @@ public record Endpoint(String host, int port, Optional<SSLContext> tls) {
     }
 
     /** An engine that also checks that the certificate names the host. */
-    Optional<SSLEngine> newEngine() {
+    public Optional<SSLEngine> newEngine() {
         return tls.map(context -> {
             SSLEngine engine = context.createSSLEngine(host, port);
             engine.setUseClientMode(true);

@@ -1,5 +1,9 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.feed.FeedFilter;
+import coop.tidewater.client.feed.FeedSource;
+import coop.tidewater.client.feed.FilteredEvents;
+import coop.tidewater.client.feed.WholeBlocks;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.statement.StatementLine;

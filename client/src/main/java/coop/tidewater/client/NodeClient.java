@@ -1,5 +1,11 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.transport.Call;
+import coop.tidewater.client.transport.Connection;
+import coop.tidewater.client.transport.Linger;
+import coop.tidewater.client.transport.Visit;
+import coop.tidewater.client.verify.Checks;
+import coop.tidewater.client.verify.Version1Rescues;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -192,7 +198,7 @@ public final class NodeClient implements AutoCloseable {
     }
 
     /** It fails unless this node shows that no rescue under version 1 has abandoned that block. */
-    CompletableFuture<Boolean> settle(BlockHeader block) {
+    public CompletableFuture<Boolean> settle(BlockHeader block) {
         return verifier.isInDoubt(block)
                 ? settle(new Version1Rescues.Doubt(block))
                 : CompletableFuture.completedFuture(true);

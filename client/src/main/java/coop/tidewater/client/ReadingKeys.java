@@ -62,7 +62,7 @@ public final class ReadingKeys {
     }
 
     /** The likeliest for that request, of those that have not been refused. */
-    synchronized Optional<Key> next(Request request, List<Key> refused) {
+    public synchronized Optional<Key> next(Request request, List<Key> refused) {
         if (trusted != null && refused.isEmpty()) {
             return Optional.of(trusted);
         }

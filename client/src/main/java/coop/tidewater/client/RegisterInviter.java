@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.NewKey;

@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.payments.RentByHand;
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;

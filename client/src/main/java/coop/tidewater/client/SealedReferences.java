@@ -1,5 +1,8 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.payments.Hpke;
+import coop.tidewater.client.payments.PublicNames;
+import coop.tidewater.client.payments.ReferenceEnvelope;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
@@ -38,7 +41,7 @@ import java.util.stream.Stream;
  * outbox and a {@link Statement} do the first two by themselves. It blocks, and is thread-safe.
  */
 public final class SealedReferences {
-    static final int READS_AT_ONCE = 64;
+    public static final int READS_AT_ONCE = 64;
 
     /** All references are as long as the longest. */
     private static final int PADDED_BYTES = Opening.SALT_BYTES + 1 + Operation.Transfer.MAX_REFERENCE_BYTES;

@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.transport.HttpGet;
+import coop.tidewater.client.transport.Visit;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;

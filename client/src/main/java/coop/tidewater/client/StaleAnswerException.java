@@ -8,7 +8,7 @@ public final class StaleAnswerException extends LedgerException {
 
     private final long position;
 
-    StaleAnswerException(long position) {
+    public StaleAnswerException(long position) {
         super(Problem.Code.FORGED, "the answer is older than was asked");
         this.position = position;
     }

@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.transport.Connection;
+import coop.tidewater.client.transport.Linger;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

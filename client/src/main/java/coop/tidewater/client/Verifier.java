@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.verify.Version1Rescues;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.api.Request;
@@ -146,7 +147,7 @@ public final class Verifier {
     }
 
     /** Goes over to a node's checked lineage, if that block shows it to have replaced this one. Says whether the two now agree. */
-    synchronized boolean weigh(Lineage rival, Anchor shown) {
+    public synchronized boolean weigh(Lineage rival, Anchor shown) {
         Lineage own = lineage().orElseThrow();
         if (!own.contains(rival.id())) {
             if (!rival.contains(own.id()) && !hasReplaced(own, rival, shown)) {
@@ -220,7 +221,7 @@ public final class Verifier {
     }
 
     /** Whether a verified block is yet to be {@linkplain #settle settled}, since a rescue under version 1 may have abandoned it. */
-    boolean isInDoubt(BlockHeader block) {
+    public boolean isInDoubt(BlockHeader block) {
         Belief held = belief;
         return held != null && oldRescues.isInDoubt(block, held.lineage);
     }

@@ -2,6 +2,7 @@ package coop.tidewater.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.payments.PublicNames;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.claim.ClaimKey;

@@ -3,6 +3,8 @@ package coop.tidewater.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.payments.Hpke;
+import coop.tidewater.client.payments.ReferenceEnvelope;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.util.Arrays;

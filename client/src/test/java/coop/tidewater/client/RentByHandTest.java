@@ -2,6 +2,7 @@ package coop.tidewater.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.payments.RentByHand;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;

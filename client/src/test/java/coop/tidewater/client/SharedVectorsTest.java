@@ -3,6 +3,8 @@ package coop.tidewater.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.feed.FeedFilter;
+import coop.tidewater.client.verify.Checks;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;

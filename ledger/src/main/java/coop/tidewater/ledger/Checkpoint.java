@@ -1,5 +1,6 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.blocks.ReceiptIndex;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
@@ -17,16 +18,16 @@ import coop.tidewater.protocol.wire.Decoder;
  * @param ordinal how many segments of the {@link ReceiptIndex} are closed. Every snapshot closes one, so it also tells those apart
  * @param restoredMillis the time of the last block that was reached by a snapshot, or 0
  */
-record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis) {
+public record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis) {
     /** How long a member can count on getting an action's receipt again. */
     private static final long RECEIPT_MEMORY_MILLIS = 10 * 60_000;
 
-    static Checkpoint founding(Genesis genesis, long postCount) {
+    public static Checkpoint founding(Genesis genesis, long postCount) {
         return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0);
     }
 
     /** A store that has none is empty, and so holds no state with the genesis's root. */
-    static Checkpoint read(Store store, Genesis genesis) {
+    public static Checkpoint read(Store store, Genesis genesis) {
         Checkpoint checkpoint = store.get(Table.CHECKPOINT, 0)
                 .map(bytes -> Decoder.whole(bytes, Checkpoint::decode))
                 .orElseGet(() -> founding(genesis, 0));
@@ -49,7 +50,7 @@ record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, lon
         return new Checkpoint(Hash.decode(in), in.varint(), Anchor.decode(in), in.varint(), in.varint());
     }
 
-    Run toRun() {
+    public Run toRun() {
         return Run.of(Table.CHECKPOINT, 0, out -> {
             network.encode(out);
             anchor.encode(out.varint(ordinal));

@@ -1,5 +1,9 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.blocks.History;
+import coop.tidewater.ledger.blocks.ReceiptIndex;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.BlockMaker;
 import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
@@ -14,7 +18,7 @@ import coop.tidewater.protocol.proof.Anchor;
 import java.util.function.Consumer;
 
 /** Gets certified blocks onto the disk, and the state that they lead to at checkpoints. */
-final class Checkpointer {
+public final class Checkpointer {
     private final State state;
     private final WriteBehind disk;
     private final Storage vault;
@@ -67,7 +71,7 @@ final class Checkpointer {
     }
 
     /** The same for a block that was read from this disk. */
-    void republish(Receipts receipts, BlockMaker.Link link) {
+    public void republish(Receipts receipts, BlockMaker.Link link) {
         advance(receipts, link, new Batch(), () -> {});
     }
 
@@ -141,7 +145,7 @@ final class Checkpointer {
         return manifest;
     }
 
-    Checkpoint checkpoint() {
+    public Checkpoint checkpoint() {
         return checkpoint;
     }
 

@@ -3,9 +3,15 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedPosts;
+import coop.tidewater.ledger.blocks.OldHistory;
+import coop.tidewater.ledger.blocks.ReceiptIndex;
+import coop.tidewater.ledger.blocks.Toll;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.execution.RoundActions;
 import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineSource;
-import coop.tidewater.ledger.rules.Charge;
+import coop.tidewater.ledger.rules.quotas.Charge;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.LeanBody;
@@ -55,11 +61,11 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
         this.holder = holder;
     }
 
-    Storage vault() {
+    public Storage vault() {
         return vault;
     }
 
-    LoadedState books() {
+    public LoadedState books() {
         return holder.books();
     }
 

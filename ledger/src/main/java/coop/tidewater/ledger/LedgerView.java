@@ -2,6 +2,8 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ListableStore;
+import coop.tidewater.ledger.blocks.KeptPeriods;
+import coop.tidewater.ledger.blocks.OwnCopy;
 import coop.tidewater.ledger.history.SealingView;
 import coop.tidewater.ledger.history.ShardPlacement;
 import coop.tidewater.ledger.history.WholeCopy;

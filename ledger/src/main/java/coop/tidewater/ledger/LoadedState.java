@@ -1,5 +1,9 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.blocks.History;
+import coop.tidewater.ledger.blocks.OwnBlocks;
+import coop.tidewater.ledger.blocks.ReceiptIndex;
+import coop.tidewater.ledger.execution.BlockMaker;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.state.KeptCells;
 import coop.tidewater.ledger.state.NotHeldException;
@@ -13,7 +17,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A state that is loaded and checked, with the parts that carry it forward. */
-record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpointer archivist, Backfill backfill) {
+public record LoadedState(
+        State state, BlockMaker chain, ReceiptIndex index, Checkpointer archivist, Backfill backfill) {
     /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
     static Optional<LoadedState> open(
             Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
@@ -76,7 +81,7 @@ record LoadedState(State state, BlockMaker chain, ReceiptIndex index, Checkpoint
         return chain;
     }
 
-    boolean isInAnOlderVersion() {
+    public boolean isInAnOlderVersion() {
         return chain.newest().nextRoster().version() < Version.oldest();
     }
 

@@ -1,5 +1,8 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.blocks.History;
+import coop.tidewater.ledger.blocks.SkippedBlocks;
+import coop.tidewater.ledger.blocks.SkippedLines;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.Manifest;
 import coop.tidewater.ledger.snapshot.PieceId;

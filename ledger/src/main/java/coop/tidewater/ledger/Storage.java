@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.blocks.History;
+import coop.tidewater.ledger.blocks.Pruner;
 import coop.tidewater.ledger.lines.RecentLines;
 import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.snapshot.Staging;
@@ -10,7 +12,8 @@ import coop.tidewater.protocol.Genesis;
 import java.util.concurrent.Executor;
 
 /** The store, and all that a ledger keeps in it beside the state. It lasts while a snapshot replaces the state. */
-record Storage(Store store, WriteBehind disk, History history, SnapshotStore shelf, Pruner pruner, RecentLines lines) {
+public record Storage(
+        Store store, WriteBehind disk, History history, SnapshotStore shelf, Pruner pruner, RecentLines lines) {
     static Storage open(Genesis genesis, Store plain, Executor diskThread, long maxHistoryBytes) {
         var store = new CellLog(plain);
         var disk = new WriteBehind(store, diskThread);

@@ -1,13 +1,13 @@
 /**
- * Ordered events in; blocks, receipts and proofs out. Start at {@link Ledger} and {@link LedgerReader}. The co-ops' rules are in {@code rules}.
+ * Ordered events in; blocks, receipts and proofs out. Start at {@link Ledger} and {@link LedgerReader}.
  *
  * <pre>
- * Applying     CheckedEvent, RoundActions, BlockMaker, BlockDraft, Applied; state/ holds the records, and tree/ hashes them
- * Receipts     Outcomes, Receipts, ReceiptIndex, ReceiptPages, History, Toll
- * Statements   lines/
- * The disk     Storage, Checkpointer, Checkpoint, Cadence, Pruner; store/ is the database
- * Beginning    Founding, FoundingCoops, FoundingPosts, StateHolder, LoadedState; snapshot/ for a node that begins again
- * Checking     Audit, DivergenceException
+ * execution/  turns rounds into blocks                rules/     what each action does
+ * state/      the records                             tree/      hashes them
+ * blocks/     certified blocks and their receipts     lines/     statements
+ * history/    sealed periods, coded by shards/        archive/   history outside the nodes
+ * genesis/    the state that a network starts from    snapshot/  the state for a node that starts again
+ * store/      the database, which Storage and Checkpointer write
  * </pre>
  */
 package coop.tidewater.ledger;

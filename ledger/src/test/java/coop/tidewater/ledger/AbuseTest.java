@@ -5,6 +5,9 @@ import static coop.tidewater.ledger.Town.STEWARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;

@@ -2,6 +2,10 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.blocks.History;
+import coop.tidewater.ledger.blocks.SkippedBlocks;
+import coop.tidewater.ledger.execution.DivergenceException;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.snapshot.Arrears.Gap;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.MemoryStore;

@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

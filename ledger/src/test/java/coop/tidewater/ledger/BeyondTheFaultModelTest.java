@@ -2,6 +2,8 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.BlockToReplay;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

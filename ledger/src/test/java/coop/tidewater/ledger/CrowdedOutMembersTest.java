@@ -4,7 +4,7 @@ import static coop.tidewater.ledger.Town.COMMONS;
 import static coop.tidewater.ledger.Town.STEWARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.ModelTab.Debt;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;

@@ -7,7 +7,8 @@ import static coop.tidewater.ledger.DebtDeeds.TREASURY;
 import static coop.tidewater.ledger.DebtDeeds.TRUSTEES;
 
 import coop.tidewater.ledger.Townsfolk.Deed;
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;

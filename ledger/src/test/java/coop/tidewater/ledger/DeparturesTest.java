@@ -5,7 +5,7 @@ import static coop.tidewater.protocol.action.Verdict.DONE;
 import static coop.tidewater.protocol.action.Verdict.NO_MANDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;

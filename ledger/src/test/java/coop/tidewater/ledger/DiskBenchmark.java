@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

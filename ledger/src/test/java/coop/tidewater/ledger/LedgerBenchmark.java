@@ -1,6 +1,12 @@
 package coop.tidewater.ledger;
 
 import com.sun.management.OperatingSystemMXBean;
+import coop.tidewater.ledger.blocks.History;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.BegunBlock;
+import coop.tidewater.ledger.execution.BlockToReplay;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.RocksStore;

@@ -6,6 +6,9 @@ import static coop.tidewater.ledger.Town.STEWARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineArchive;
 import coop.tidewater.ledger.lines.LineAudit;

@@ -1,6 +1,8 @@
 package coop.tidewater.ledger;
 
 import coop.tidewater.ledger.Townsfolk.Deed;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockHeader;

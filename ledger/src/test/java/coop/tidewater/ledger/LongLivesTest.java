@@ -2,7 +2,7 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.Block;

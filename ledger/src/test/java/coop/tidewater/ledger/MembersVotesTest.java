@@ -13,7 +13,8 @@ import static coop.tidewater.protocol.action.Verdict.UNFIT_POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;

@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import static coop.tidewater.ledger.Town.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Mandate;

@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.lines.SortedGroups;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Store;

@@ -11,6 +11,8 @@ import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.HistoryCopy;
 import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.blocks.ReceiptIndex;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;

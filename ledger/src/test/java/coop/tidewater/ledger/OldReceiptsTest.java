@@ -1,8 +1,11 @@
 package coop.tidewater.ledger;
 
-import static coop.tidewater.ledger.ReceiptPages.PAGE_ACTIONS;
+import static coop.tidewater.ledger.blocks.ReceiptPages.PAGE_ACTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.blocks.ReceiptIndex;
+import coop.tidewater.ledger.blocks.ReceiptPages;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;

@@ -3,6 +3,11 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.execution.BegunBlock;
+import coop.tidewater.ledger.execution.BlockToReplay;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.execution.DivergenceException;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;

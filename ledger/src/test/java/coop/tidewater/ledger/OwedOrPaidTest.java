@@ -10,6 +10,7 @@ import static coop.tidewater.protocol.action.Verdict.NOT_DUE;
 import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Collected;

@@ -3,7 +3,8 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;

@@ -6,7 +6,7 @@ import static coop.tidewater.ledger.Town.STEWARD;
 import static coop.tidewater.ledger.Town.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;

@@ -2,9 +2,11 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.rules.Charge;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.ledger.rules.quotas.Charge;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;

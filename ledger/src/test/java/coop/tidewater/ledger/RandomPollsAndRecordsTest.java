@@ -2,6 +2,8 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;

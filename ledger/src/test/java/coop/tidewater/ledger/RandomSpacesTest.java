@@ -3,8 +3,8 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.Prices;
 import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;

@@ -3,6 +3,10 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.blocks.ReceiptIndex;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.DivergenceException;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.RocksStore;

@@ -2,10 +2,14 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.execution.RoundActions;
+import coop.tidewater.ledger.execution.RoundTouches;
 import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;

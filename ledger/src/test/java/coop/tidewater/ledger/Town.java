@@ -1,6 +1,10 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;

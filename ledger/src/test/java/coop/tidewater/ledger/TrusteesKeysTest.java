@@ -3,7 +3,8 @@ package coop.tidewater.ledger;
 import static coop.tidewater.ledger.AccessTest.trustees;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;

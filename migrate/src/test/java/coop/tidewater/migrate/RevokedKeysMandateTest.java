@@ -5,8 +5,8 @@ import static coop.tidewater.migrate.TinyNetwork.MOVE_MILLIS;
 import static coop.tidewater.migrate.TinyNetwork.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;

@@ -3,8 +3,8 @@ package coop.tidewater.migrate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;

@@ -2,10 +2,10 @@ package coop.tidewater.migrate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coop.tidewater.ledger.Applied;
-import coop.tidewater.ledger.CheckedEvent;
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;

@@ -1,6 +1,6 @@
 package coop.tidewater.node;
 
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.replica.wire.Message;

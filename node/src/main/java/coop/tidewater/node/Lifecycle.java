@@ -2,7 +2,9 @@ package coop.tidewater.node;
 
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
-import coop.tidewater.ledger.DivergenceException;
+import coop.tidewater.ledger.execution.DivergenceException;
+import coop.tidewater.node.runtime.Threads;
+import coop.tidewater.node.startup.StrandedException;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.replica.host.Clock;
@@ -17,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The one place that says what state a node is in. The door, {@code /ready}, the metrics and the log go by its {@link #status}, and the
  * {@link Supervisor} by its {@link #state}. The replica's thread tells it what it sees, and any thread may ask.
  */
-final class Lifecycle {
+public final class Lifecycle {
     /** Even an idle network makes a block every few seconds. Clients take an answer of this age for out of date. */
-    static final Duration STALLED_AFTER = Duration.ofSeconds(30);
+    public static final Duration STALLED_AFTER = Duration.ofSeconds(30);
 
     enum State {
         STARTING(Phase.STARTING, "its event log"),
@@ -64,19 +66,19 @@ final class Lifecycle {
     private final BitSet unreadPeers = new BitSet();
     private long caughtUpHeight = Long.MAX_VALUE;
 
-    Lifecycle(int id, Threads threads, Clock clock) {
+    public Lifecycle(int id, Threads threads, Clock clock) {
         this.id = id;
         this.threads = threads;
         this.clock = clock;
     }
 
     /** The replica has come to a message that had waited so long. */
-    void heard(int peer, long waitedMillis) {
+    public void heard(int peer, long waitedMillis) {
         unreadPeers.set(peer, waitedMillis > STALL_MILLIS);
     }
 
     /** @param readableHeight readers see a block only once the ledger's thread has taken its certificate, well after the replica did */
-    void observe(Progress now, Submission admission, long readableHeight) {
+    public void observe(Progress now, Submission admission, long readableHeight) {
         Sighting before = last;
         State standing = before == null ? State.STARTING : before.standing;
         // A node that has merely lost its peers goes on as it was: each read says what position it reflects.
@@ -129,7 +131,7 @@ final class Lifecycle {
                 || (cause instanceof DivergenceException divergence && divergence.isByARescue());
     }
 
-    NodeStatus status() {
+    public NodeStatus status() {
         Sighting seen = last;
         Optional<String> halt = threads.haltReason();
         State state = stateOf(seen, halt.isPresent());

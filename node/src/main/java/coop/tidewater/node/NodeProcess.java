@@ -2,6 +2,9 @@ package coop.tidewater.node;
 
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.runtime.LogLimiter;
+import coop.tidewater.node.runtime.SystemClock;
+import coop.tidewater.node.startup.WaitForTheMove;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

@@ -3,6 +3,8 @@ package coop.tidewater.node;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.runtime.SystemClock;
+import coop.tidewater.node.runtime.SystemPlatform;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.replica.host.Clock;

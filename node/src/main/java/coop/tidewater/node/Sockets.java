@@ -1,19 +1,26 @@
 package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.archive.ArchiveWatch;
 import coop.tidewater.node.archive.HttpArchive;
 import coop.tidewater.node.archive.ListedArchives;
+import coop.tidewater.node.cleanup.FoundingSweeper;
+import coop.tidewater.node.cleanup.KeySweeper;
+import coop.tidewater.node.cleanup.SetAsideSweeper;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.RetiredKeys;
+import coop.tidewater.node.metrics.Metrics;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.node.rescue.GivenUpSweeper;
 import coop.tidewater.node.rescue.LockSweeper;
+import coop.tidewater.node.runtime.ReplicaLoop;
+import coop.tidewater.node.runtime.Threads;
+import coop.tidewater.node.startup.Warmup;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.replica.host.Progress;
@@ -28,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** A real node's links to its peers and its API, with the metrics and the chores that run beside them. */
-final class Sockets implements Connections {
+public final class Sockets implements Connections {
     private final Node node;
     private final Warmup warmup = new Warmup();
     private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -36,7 +43,7 @@ final class Sockets implements Connections {
     private final CompletableFuture<ApiServer> clients = new CompletableFuture<>();
     private long mempoolBytes;
 
-    Sockets(Node node) {
+    public Sockets(Node node) {
         this.node = node;
     }
 

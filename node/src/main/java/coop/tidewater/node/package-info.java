@@ -1,12 +1,13 @@
 /**
- * Gives the protocol in {@code replica} its threads, disks and sockets. Start at {@link Node}.
+ * Gives the protocol in {@code replica} its threads, disks and sockets. Start at {@link Node}, which {@link Supervisor} keeps running.
  *
  * <pre>
- * The process       NodeProcess, Supervisor, Recovery, Warmup, HeapToucher, Stopwatch, Threads, Niceness, VersionGate; config/ is its files
- * While it is down  rescue/ restarts a network that has lost a third of its disks
- * Into the replica  ReplicaLoop, ReplicaHost, SystemClock, SteppedClock; net/ is the links to peers, and api/ those to clients
- * Out of it         RealEffects, Applier, SignaturePool, SpotChecker, KeySigner; log/ is the event log
- * Watching          Metrics, QuotaMetrics, ProposalMetrics, StageTimer, StageMetrics, ThreadTimes, Strain, Tap
+ * config/      the files that an operator writes      startup/     from the files to a running node
+ * net/         the links to peers                     api/         the client API
+ * runtime/     the threads around the replica         signatures/  checking the actions in events
+ * log/         the event log                          archive/     copying history to an archive
+ * metrics/     what an operator watches               cleanup/     deleting what must not stay on the disk
+ * rescue/      restarts a network that has lost a third of its disks
  * </pre>
  */
 package coop.tidewater.node;

@@ -2,6 +2,8 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.runtime.CodingPace;
+import coop.tidewater.node.runtime.SystemPlatform;
 import coop.tidewater.protocol.history.Sealing;
 import coop.tidewater.replica.host.Clock;
 import org.junit.jupiter.api.Test;

@@ -6,6 +6,7 @@ import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.Lottery;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.signatures.KeySigner;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.DrawTicket;
 import coop.tidewater.protocol.event.Event;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.Cadence;
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.RocksStore;
@@ -17,6 +17,7 @@ import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.startup.Recovery;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;

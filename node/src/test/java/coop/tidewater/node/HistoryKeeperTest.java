@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.NodeClient;
+import coop.tidewater.node.runtime.HistoryKeeper;
 import coop.tidewater.protocol.api.NodeStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;

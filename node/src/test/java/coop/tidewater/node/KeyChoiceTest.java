@@ -7,6 +7,7 @@ import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.RetiredKeys;
+import coop.tidewater.node.startup.KeyChoice;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,6 +2,9 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.runtime.SystemPlatform;
+import coop.tidewater.node.runtime.Threads;
+import coop.tidewater.node.startup.StrandedException;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Progress;

@@ -3,6 +3,7 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.node.runtime.PayloadSpill;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;

@@ -5,6 +5,8 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.net.Mesh;
+import coop.tidewater.node.signatures.SignaturePool;
+import coop.tidewater.node.signatures.SpotChecker;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.BlsShare;

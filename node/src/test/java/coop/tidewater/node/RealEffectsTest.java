@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.snapshot.Donor;
+import coop.tidewater.node.runtime.RealEffects;
 import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;

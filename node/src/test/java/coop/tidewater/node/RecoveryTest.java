@@ -18,6 +18,7 @@ import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
+import coop.tidewater.node.startup.RepairLimit;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;

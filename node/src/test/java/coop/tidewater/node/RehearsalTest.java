@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.startup.Rehearsal;
 import org.junit.jupiter.api.Test;
 
 class RehearsalTest {

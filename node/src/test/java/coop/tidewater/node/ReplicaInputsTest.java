@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.runtime.ReplicaInputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,8 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.startup.RepairLimit;
+import coop.tidewater.node.startup.Retries;
 import org.junit.jupiter.api.Test;
 
 class RetriesTest {

@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.metrics.ReturnLog;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Progress;

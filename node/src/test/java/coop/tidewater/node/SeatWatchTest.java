@@ -3,6 +3,7 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.api.SeatHealth;
+import coop.tidewater.node.metrics.SeatWatch;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.node.cleanup.SetAsideSweeper;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.crypto.Hash;

@@ -2,7 +2,9 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.node.signatures.SignaturePool;
+import coop.tidewater.node.signatures.SpotChecker;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

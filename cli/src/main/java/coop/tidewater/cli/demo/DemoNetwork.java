@@ -3,7 +3,7 @@ package coop.tidewater.cli.demo;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.LedgerClient;
-import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.node.archive.RunningArchive;

@@ -2,9 +2,9 @@ package coop.tidewater.cli.doctor;
 
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
-import coop.tidewater.client.NameLookup;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Reading;
+import coop.tidewater.client.transport.NameLookup;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;

@@ -1,7 +1,7 @@
 package coop.tidewater.cli.doctor;
 
 import coop.tidewater.client.Endpoint;
-import coop.tidewater.client.HttpGet;
+import coop.tidewater.client.transport.HttpGet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

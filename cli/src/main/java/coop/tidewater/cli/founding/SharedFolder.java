@@ -5,7 +5,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Words;
-import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.node.config.NetworkFolder;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.Genesis;

@@ -1,12 +1,12 @@
 package coop.tidewater.client.closed;
 
-import coop.tidewater.client.Hpke;
 import coop.tidewater.client.closed.KeyNote.Device;
 import coop.tidewater.client.closed.KeyNote.Grant;
 import coop.tidewater.client.closed.KeyNote.Group;
 import coop.tidewater.client.closed.KeyNote.GroupRef;
 import coop.tidewater.client.closed.KeyNote.Holder;
 import coop.tidewater.client.closed.KeyNote.KeyEpoch;
+import coop.tidewater.client.payments.Hpke;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;

@@ -1,11 +1,11 @@
 package coop.tidewater.client.closed;
 
-import coop.tidewater.client.Hpke;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.closed.KeyNote.Grant;
 import coop.tidewater.client.closed.KeyNote.Group;
 import coop.tidewater.client.closed.KeyNote.Holder;
 import coop.tidewater.client.closed.KeyNote.KeyEpoch;
+import coop.tidewater.client.payments.Hpke;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.WholePost;

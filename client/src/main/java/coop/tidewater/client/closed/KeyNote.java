@@ -1,6 +1,6 @@
 package coop.tidewater.client.closed;
 
-import coop.tidewater.client.Hpke;
+import coop.tidewater.client.payments.Hpke;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.state.Post;

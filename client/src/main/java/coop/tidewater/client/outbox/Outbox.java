@@ -1,17 +1,17 @@
 package coop.tidewater.client.outbox;
 
 import coop.tidewater.client.Dues;
-import coop.tidewater.client.EqualPayments;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Member;
-import coop.tidewater.client.PublicNames;
 import coop.tidewater.client.Reading;
-import coop.tidewater.client.RentByHand;
 import coop.tidewater.client.SealedReferences;
-import coop.tidewater.client.Version1Forms;
 import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.client.payments.EqualPayments;
+import coop.tidewater.client.payments.PublicNames;
+import coop.tidewater.client.payments.RentByHand;
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;

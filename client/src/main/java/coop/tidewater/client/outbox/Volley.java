@@ -3,7 +3,7 @@ package coop.tidewater.client.outbox;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
-import coop.tidewater.client.Version1Forms;
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Receipt;

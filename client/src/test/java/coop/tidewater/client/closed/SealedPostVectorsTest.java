@@ -3,7 +3,7 @@ package coop.tidewater.client.closed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.client.Hpke;
+import coop.tidewater.client.payments.Hpke;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;

@@ -4,7 +4,7 @@ import coop.tidewater.lab.crowd.Cast;
 import coop.tidewater.lab.crowd.CastFounding;
 import coop.tidewater.lab.crowd.FullQuotas;
 import coop.tidewater.lab.crowd.Share;
-import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;

@@ -4,7 +4,7 @@ import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.lab.check.ArchiveCheck;
 import coop.tidewater.lab.load.RunClock;
-import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.node.archive.RunningArchive;

@@ -1,8 +1,8 @@
 package coop.tidewater.lab.crowd;
 
 import coop.tidewater.lab.workload.Population;
-import coop.tidewater.ledger.Founding;
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.genesis.Founding;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.crowd;
 
-import coop.tidewater.client.FirstCopy;
 import coop.tidewater.client.failover.Failover;
+import coop.tidewater.client.transport.FirstCopy;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

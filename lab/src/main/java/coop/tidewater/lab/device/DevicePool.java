@@ -3,7 +3,7 @@ package coop.tidewater.lab.device;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Verifier;
-import coop.tidewater.client.Visit;
+import coop.tidewater.client.transport.Visit;
 import coop.tidewater.lab.crowd.KeptConnections;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Problem;

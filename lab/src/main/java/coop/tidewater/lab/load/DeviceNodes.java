@@ -1,6 +1,6 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.client.Checks;
+import coop.tidewater.client.verify.Checks;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.KeptConnections;
 import coop.tidewater.lab.crowd.NodeApi;

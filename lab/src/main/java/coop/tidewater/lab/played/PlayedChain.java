@@ -1,9 +1,9 @@
 package coop.tidewater.lab.played;
 
 import coop.tidewater.hashgraph.OrderedRound;
-import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;

@@ -1,7 +1,7 @@
 package coop.tidewater.lab.played;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.NodeConfig;

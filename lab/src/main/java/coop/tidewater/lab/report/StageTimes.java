@@ -1,6 +1,6 @@
 package coop.tidewater.lab.report;
 
-import coop.tidewater.node.StageTimer;
+import coop.tidewater.node.metrics.StageTimer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Evidence;

@@ -5,7 +5,7 @@ import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.report.Report;
 import coop.tidewater.lab.report.ReportJson;
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.node.StageTimer.Stage;
+import coop.tidewater.node.metrics.StageTimer.Stage;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Spans;
 import java.util.Comparator;

@@ -9,7 +9,7 @@ import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.ScheduledTask;
 import coop.tidewater.lab.workload.Population;
-import coop.tidewater.node.StageTimer;
+import coop.tidewater.node.metrics.StageTimer;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;

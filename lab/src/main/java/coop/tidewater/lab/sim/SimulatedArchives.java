@@ -1,12 +1,12 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.NodeLedger;
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.HistoryCopy;
 import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

@@ -1,6 +1,6 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.BlsPublicKey;

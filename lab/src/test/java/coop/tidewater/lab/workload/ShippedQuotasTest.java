@@ -3,8 +3,8 @@ package coop.tidewater.lab.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.workload.Traffic.Kind;
-import coop.tidewater.ledger.rules.Charge;
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.quotas.Charge;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;

@@ -5,4 +5,4 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
 
 /** The account that an action acts for, as it was just before, and the key that signed. */
-record ActingAccount(long number, Account account, PublicKey key, Hash actionId) {}
+public record ActingAccount(long number, Account account, PublicKey key, Hash actionId) {}

@@ -1,5 +1,10 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.ledger.rules.payments.ClaimBook;
+import coop.tidewater.ledger.rules.payments.ClaimRules;
+import coop.tidewater.ledger.rules.quotas.TouchRation;
+import coop.tidewater.ledger.rules.spaces.PollTouches;
+import coop.tidewater.ledger.rules.spaces.RecordRules;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
@@ -243,7 +248,7 @@ public record Touches(
         return account == ClaimKey.ANYBODY ? Optional.empty() : accounts.apply(account);
     }
 
-    static <K> Touch from(Sort<K, ?> sort, long owner, Supplier<K> key, int following) {
+    public static <K> Touch from(Sort<K, ?> sort, long owner, Supplier<K> key, int following) {
         return new Touch(sort.owner(owner), () -> sort.keyBytes(key.get()), following);
     }
 
@@ -355,7 +360,7 @@ public record Touches(
                 PaidRequests.MIN_ENTRIES);
     }
 
-    static <K> Touch at(Sort<K, ?> sort, long owner, K key) {
+    public static <K> Touch at(Sort<K, ?> sort, long owner, K key) {
         return new Touch(sort.owner(owner), () -> sort.keyBytes(key), 0);
     }
 

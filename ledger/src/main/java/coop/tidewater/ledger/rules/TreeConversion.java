@@ -1,5 +1,9 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.ledger.rules.access.AccessLists;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.ledger.rules.spaces.RoleChange;
+import coop.tidewater.ledger.rules.spaces.SpaceSalt;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.crypto.Hash;

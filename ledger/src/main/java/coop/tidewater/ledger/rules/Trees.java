@@ -10,20 +10,20 @@ import java.util.Map;
 import java.util.Optional;
 
 /** The owners' trees, for one block. Their records get the new roots at its end, so each changed page is hashed once. */
-final class Trees {
+public final class Trees {
     private final Records records;
     private final Map<Owner, OwnerTree> open = new LinkedHashMap<>();
 
-    Trees(Records records) {
+    public Trees(Records records) {
         this.records = records;
     }
 
     /** Of an owner that exists. */
-    <K, V> Entries<K, V> of(Sort<K, V> sort, long owner) {
+    public <K, V> Entries<K, V> of(Sort<K, V> sort, long owner) {
         return of(sort.owner(owner)).entries(sort);
     }
 
-    OwnerTree of(Owner owner) {
+    public OwnerTree of(Owner owner) {
         return open.computeIfAbsent(owner, this::read);
     }
 
@@ -36,7 +36,7 @@ final class Trees {
                 ref -> records.pages().get(owner, ref));
     }
 
-    boolean hasAccount(long number) {
+    public boolean hasAccount(long number) {
         return number < records.accounts().count();
     }
 

@@ -1,6 +1,6 @@
 package coop.tidewater.ledger.snapshot;
 
-import coop.tidewater.ledger.Applied;
+import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;

@@ -1,7 +1,7 @@
 package coop.tidewater.node.archive;
 
 import coop.tidewater.client.ReadingKeys;
-import coop.tidewater.client.Visit;
+import coop.tidewater.client.transport.Visit;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;

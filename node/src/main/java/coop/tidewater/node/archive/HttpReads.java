@@ -1,6 +1,6 @@
 package coop.tidewater.node.archive;
 
-import coop.tidewater.client.NameLookup;
+import coop.tidewater.client.transport.NameLookup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;

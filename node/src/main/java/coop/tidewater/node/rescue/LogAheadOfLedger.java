@@ -1,7 +1,7 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.ledger.DivergenceException;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.execution.DivergenceException;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Event;
 import java.util.Comparator;

@@ -2,11 +2,11 @@ package coop.tidewater.node.rescue;
 
 import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.Platform;
-import coop.tidewater.node.Recovery;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.LastSigned;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
+import coop.tidewater.node.startup.Recovery;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;

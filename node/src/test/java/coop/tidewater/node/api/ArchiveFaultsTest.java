@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.ledger.Audit;
-import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.Archiver;

@@ -12,7 +12,7 @@ import coop.tidewater.client.Patience;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
-import coop.tidewater.ledger.CheckedEvent;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

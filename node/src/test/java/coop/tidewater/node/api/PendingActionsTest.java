@@ -9,7 +9,7 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.ReadingKeys;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.http.NettyThread;
 import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.request.Asker;

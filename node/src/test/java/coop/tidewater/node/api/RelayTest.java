@@ -2,7 +2,7 @@ package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.relay.Relay;
 import coop.tidewater.node.api.request.Asker;

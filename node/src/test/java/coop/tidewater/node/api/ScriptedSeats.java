@@ -2,18 +2,18 @@ package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.LedgerView;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.MemoryArchive;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.history.DirectSeats;
 import coop.tidewater.ledger.history.SealedHistory;
 import coop.tidewater.ledger.history.Seats;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.history.Stripes;
-import coop.tidewater.node.KeySigner;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.archive.ListedArchives;
+import coop.tidewater.node.signatures.KeySigner;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.replica.history.HistoryEffects;

@@ -3,10 +3,10 @@ package coop.tidewater.node.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.ledger.Cadence;
-import coop.tidewater.ledger.CheckedEvent;
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.PostExcerpt;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.shards.Stripe;

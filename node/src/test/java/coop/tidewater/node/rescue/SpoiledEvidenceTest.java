@@ -2,9 +2,9 @@ package coop.tidewater.node.rescue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.CheckedEvent;
-import coop.tidewater.ledger.Founding;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;

@@ -3,7 +3,7 @@ package coop.tidewater.lab.sim.disaster;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
-import coop.tidewater.ledger.Founding;
+import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;

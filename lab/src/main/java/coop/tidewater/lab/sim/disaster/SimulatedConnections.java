@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim.disaster;
 
 import coop.tidewater.lab.sim.time.Micros;
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.Connections;
 import coop.tidewater.node.Node;
 import coop.tidewater.protocol.api.Request;

@@ -1,9 +1,9 @@
 package coop.tidewater.lab.sim.disaster;
 
-import coop.tidewater.client.Checks;
+import coop.tidewater.client.verify.Checks;
 import coop.tidewater.lab.check.Promise;
-import coop.tidewater.ledger.Receipts;
 import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.fair.IoThread;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** What happened in one run, with the nodes' own logs, and how often each thing did. */
 final class Story {
     private static final ScopedValue<Story> TOLD = ScopedValue.newInstance();
-    private static final List<Logger> NODES_LOGS = Stream.of("Node", "Threads", "HistoryKeeper", "log.EventLog")
+    private static final List<Logger> NODES_LOGS = Stream.of(
+                    "Node", "runtime.Threads", "runtime.HistoryKeeper", "log.EventLog")
             .map(name -> Logger.getLogger("coop.tidewater.node." + name))
             .toList();
 

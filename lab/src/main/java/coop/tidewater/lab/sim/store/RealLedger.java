@@ -1,14 +1,14 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.hashgraph.OrderedRound;
-import coop.tidewater.ledger.Applied;
-import coop.tidewater.ledger.BlockToReplay;
 import coop.tidewater.ledger.Cadence;
-import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.LedgerView;
-import coop.tidewater.ledger.Toll;
 import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.blocks.Toll;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.BlockToReplay;
+import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.history.SealingView;
 import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;

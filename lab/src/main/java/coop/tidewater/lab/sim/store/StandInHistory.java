@@ -1,10 +1,10 @@
 package coop.tidewater.lab.sim.store;
 
 import coop.tidewater.hashgraph.OrderedRound;
-import coop.tidewater.ledger.Applied;
-import coop.tidewater.ledger.CheckedEvent;
 import coop.tidewater.ledger.archive.ArchiveSource;
-import coop.tidewater.ledger.rules.PaymentPace;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.rules.payments.PaymentPace;
 import coop.tidewater.ledger.snapshot.Arrears;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.LeanBody;

@@ -1,6 +1,6 @@
 package coop.tidewater.node.api.read;
 
-import coop.tidewater.ledger.Toll;
+import coop.tidewater.ledger.blocks.Toll;
 import coop.tidewater.node.api.request.Limits;
 import coop.tidewater.replica.host.TokenBucket;
 import java.util.function.LongSupplier;

@@ -1,7 +1,7 @@
 package coop.tidewater.node.api.relay;
 
-import coop.tidewater.client.Checks;
 import coop.tidewater.client.Verifier;
+import coop.tidewater.client.verify.Checks;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.Host;

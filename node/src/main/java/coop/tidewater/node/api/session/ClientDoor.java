@@ -1,8 +1,8 @@
 package coop.tidewater.node.api.session;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.ledger.Receipts;
 import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.api.fair.ArchiveRation;

@@ -1,7 +1,7 @@
 package coop.tidewater.node.api.submit;
 
 import coop.tidewater.ledger.Ledger;
-import coop.tidewater.ledger.Receipts;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.api.fair.IoThread;
 import coop.tidewater.node.api.privacy.Visitor;

@@ -1,0 +1,2 @@
+/** The commands that check receipts and ledgers. */
+package coop.tidewater.cli.audit;

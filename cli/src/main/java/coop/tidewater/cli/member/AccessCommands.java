@@ -1,0 +1,116 @@
+package coop.tidewater.cli.member;
+
+import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "access", description = "Name guardians or officers, lock an account, and recover one.")
+public final class AccessCommands {
+    private static final String TRUSTEES_HELP =
+            "Two to seven guardians, or up to fifteen officers. Each votes with its first key, or with the one that replaces it.";
+    private static final String QUORUM_HELP = "How many of them decide (default: ${DEFAULT-VALUE}).";
+
+    @Command(name = "guardians", description = "Name those who can lock your account, and recover it after a delay.")
+    void guardians(
+            @Mixin Voting voting,
+            @Parameters(paramLabel = "ACCOUNT", arity = "0..*", description = TRUSTEES_HELP + " Or none.") @Nullable
+                    List<String> accounts,
+            @Option(names = "--quorum", paramLabel = "N", defaultValue = "2", description = QUORUM_HELP) int quorum,
+            @Option(
+                            names = "--delay",
+                            paramLabel = "SECONDS",
+                            defaultValue = "259200",
+                            description = "How long there is to object to a change (default: three days).")
+                    int delaySeconds)
+            throws IOException {
+        List<String> named = Objects.requireNonNullElse(accounts, List.of());
+        voting.vote(session -> new Motion.Appoint(Board.ofGuardians(
+                trustees(voting, session, named), named.isEmpty() ? 0 : quorum, Duration.ofSeconds(delaySeconds))));
+    }
+
+    @Command(
+            name = "officers",
+            description = {
+                "Make the account a treasury, which pays only what its officers approve.",
+                "Name more officers than decide: once too few have their accounts, its credits are lost for good."
+            })
+    void officers(
+            @Mixin Voting voting,
+            @Parameters(paramLabel = "ACCOUNT", arity = "2..*", description = TRUSTEES_HELP) List<String> accounts,
+            @Option(names = "--quorum", paramLabel = "N", defaultValue = "2", description = QUORUM_HELP) int quorum)
+            throws IOException {
+        voting.vote(session -> new Motion.Appoint(Board.ofOfficers(trustees(voting, session, accounts), quorum)));
+    }
+
+    @Command(name = "halt", description = "Lock the account, and object to any change that is pending.")
+    void halt(@Mixin Voting voting) throws IOException {
+        voting.vote(_ -> Motion.HALT);
+    }
+
+    @Command(name = "withdraw", description = "Take your votes back.")
+    void withdraw(@Mixin Voting voting) throws IOException {
+        voting.vote(_ -> Motion.WITHDRAW);
+    }
+
+    @Command(name = "revoke", description = "Vote to remove a device's key, a guardian's or an officer's.")
+    void revoke(
+            @Mixin Voting voting,
+            @Parameters(paramLabel = "PUBLIC-KEY", description = "As 'commons account' shows it.") String key)
+            throws IOException {
+        voting.vote(_ -> new Motion.Revoke(PublicKey.fromHex(key)));
+    }
+
+    @Command(
+            name = "recover",
+            description = "Vote that one key replaces all others. Take it only from the owner, face to face.")
+    void recover(
+            @Mixin Voting voting, @Parameters(paramLabel = "KEY", description = KeyCommands.DEVICE_HELP) String key)
+            throws IOException {
+        long ward = voting.ward();
+        NewKey newKey = voting.acting().wallet().keyFor(ward, key);
+        voting.cast(_ -> new Operation.Recover(ward, newKey));
+    }
+
+    @Command(
+            name = "reader",
+            description =
+                    "Let another account read yours and its statements, for as long as the key that signs this is yours.")
+    void reader(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Option(names = "--remove", description = "End that.") boolean removes)
+            throws IOException {
+        acting.perform(new Operation.NameReader(acting.wallet().account(account), !removes));
+    }
+
+    private static List<Board.Trustee> trustees(Voting voting, Session session, List<String> accounts) {
+        // Those who vote for one board must name it alike, though a trustee changes keys between their votes.
+        List<Long> wanted =
+                accounts.stream().map(voting.acting().wallet()::account).toList();
+        return session.access(voting.ward()).votes().stream()
+                .flatMap(vote ->
+                        vote.motion() instanceof Motion.Appoint(Board board) ? Stream.of(board) : Stream.empty())
+                .map(Board::trustees)
+                .filter(moved -> moved.stream()
+                        .map(Board.Trustee::account)
+                        .sorted()
+                        .toList()
+                        .equals(wanted.stream().sorted().toList()))
+                .findFirst()
+                .orElseGet(() -> wanted.stream().map(session::asTrustee).toList());
+    }
+}

@@ -1,0 +1,466 @@
+package coop.tidewater.cli.member;
+
+import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.options.OutputFile;
+import coop.tidewater.cli.sheet.ClaimSheet;
+import coop.tidewater.cli.user.ClaimWords;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.OutboxWords;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Due;
+import coop.tidewater.client.Dues;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.SharedLink;
+import coop.tidewater.client.payments.RentByHand;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.proof.Query;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "claim", description = "Send invoices, see what is owed, and pay, forgive or refund it.")
+public final class ClaimCommands {
+    private static final String NAME = "NAME";
+    private static final String AMOUNT = "AMOUNT";
+    private static final String ACCOUNT = "ACCOUNT";
+    private static final String CREDITOR = "CREDITOR";
+    private static final String DEBTOR_HELP = "An account; or 'anybody', for whoever has the link.";
+
+    /** The account whose claim it is. */
+    static final class Party {
+        @Mixin
+        private Acting acting;
+
+        @Option(
+                names = "--for",
+                paramLabel = "TREASURY",
+                description = "The treasury that you act for (default: your own account).")
+        private @Nullable String treasury;
+
+        long own() {
+            return treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
+        }
+
+        long other(String written) {
+            return written.equals(ClaimWords.partyOf(ClaimKey.ANYBODY))
+                    ? ClaimKey.ANYBODY
+                    : acting.wallet().account(written);
+        }
+
+        Dues dues(Session session, String other) {
+            return session.duesOf(own()).with(other(other));
+        }
+
+        /** False if it was only signed, or awaits other officers. */
+        boolean change(Function<Session, ClaimChange> change) throws IOException {
+            return acting.perform(session -> new Operation.ChangeClaim(own(), change.apply(session)))
+                    .filter(Outcome::succeeded)
+                    .isPresent();
+        }
+    }
+
+    @Command(
+            name = "invoice",
+            description =
+                    "Bill an account, and print the invoice's link. It is paid once in all, whoever pays. It is safe to repeat.")
+    void invoice(
+            @Mixin Party party,
+            @Parameters(paramLabel = "DEBTOR", description = DEBTOR_HELP) String debtor,
+            @Parameters(
+                            paramLabel = NAME,
+                            description =
+                                    "Such as its number. It is the payments' reference, and operators can read it.")
+                    String name,
+            @Parameters(paramLabel = AMOUNT) String amount,
+            @Option(names = "--due", paramLabel = "YYYY-MM-DD", description = "Default: today.") @Nullable
+                    LocalDate due,
+            @Option(names = "--page", paramLabel = "URL", description = LinkCommands.PAGE_HELP) @Nullable String page)
+            throws IOException {
+        Unit unit = party.acting.unit();
+        ClaimChange bill = ClaimChange.bill(
+                party.other(debtor),
+                PaymentRun.normalised(name),
+                unit.parse(amount),
+                due == null ? 0 : due.toEpochDay());
+        Optional<Due> earlier = party.acting.sends() ? findInvoice(party, debtor, bill) : Optional.empty();
+        if (earlier.isPresent()) {
+            String words =
+                    "nothing was sent, because that invoice is there already: " + ClaimWords.of(earlier.get(), unit);
+            if (!earlier.get().claim().isOpen() || earlier.get().claim().amount() != bill.amount()) {
+                throw new CommandException(words + ". A new one needs another name");
+            }
+            party.acting.home().warn(words);
+        } else if (!party.change(_ -> bill)) {
+            return;
+        }
+        Due invoice = findInvoice(party, debtor, bill).orElseThrow();
+        int tag =
+                SharedLink.PaymentRequest.tagOf(party.acting.wallet().network().id());
+        LinkCommands.print(
+                party.acting.home(),
+                new SharedLink.PaymentRequest(
+                        tag,
+                        party.own(),
+                        Optional.empty(),
+                        bill.amount(),
+                        invoice.claim().name(),
+                        invoice.code().asMade()),
+                page);
+    }
+
+    /** The open ones come first, since it may be settled between the two reads. */
+    private static Optional<Due> findInvoice(Party party, String debtor, ClaimChange bill) throws IOException {
+        try (Session session = party.acting.open()) {
+            Dues dues = party.dues(session, debtor);
+            Function<List<Due>, Optional<Due>> search = all ->
+                    all.stream().filter(due -> due.key().equals(bill.key())).findAny();
+            return search.apply(dues.owedTo())
+                    .or(() -> search.apply(dues.settled()))
+                    .filter(due -> !due.claim().hasLapsedAt(session.lastReadMillis()));
+        }
+    }
+
+    @Command(
+            name = "accept",
+            description =
+                    "Agree that you owe an invoice. It then stays owed until it is paid or forgiven. Nothing is paid.")
+    void accept(
+            @Mixin Party party,
+            @Parameters(paramLabel = CREDITOR) String creditor,
+            @Parameters(paramLabel = NAME) String name,
+            @Parameters(paramLabel = AMOUNT, description = "The invoice's.") String amount)
+            throws IOException {
+        party.change(session -> ClaimChange.accept(
+                party.other(creditor),
+                PaymentRun.normalised(name),
+                session.unit().parse(amount)));
+    }
+
+    @Command(name = "decline", description = "Refuse an invoice that you have not accepted.")
+    void decline(
+            @Mixin Party party,
+            @Parameters(paramLabel = CREDITOR) String creditor,
+            @Parameters(paramLabel = NAME) String name)
+            throws IOException {
+        party.change(session -> {
+            Due invoice = called(name, party.dues(session, creditor).offered().stream(), session)
+                    .getFirst();
+            return ClaimChange.decline(
+                    invoice.creditor(), invoice.claim().name(), invoice.claim().amount());
+        });
+    }
+
+    @Command(
+            name = "pay",
+            description = "Pay what you owe under a name, a rent's oldest month first. Never more than that is paid.")
+    void pay(
+            @Mixin Party party,
+            @Parameters(paramLabel = CREDITOR) String creditor,
+            @Parameters(paramLabel = NAME) String name,
+            @Parameters(paramLabel = AMOUNT, arity = "0..1", description = "Default: all that is left.") @Nullable
+                    String amount,
+            @Option(
+                            names = "--left",
+                            paramLabel = AMOUNT,
+                            description =
+                                    "With --for: how much is left before this part, if an equal one was paid already. It is safe to repeat.")
+                    @Nullable
+                    String left)
+            throws IOException {
+        if (left != null && (party.treasury == null || amount == null)) {
+            throw new CommandException("--left is for a part that a treasury pays, so it needs an amount and --for");
+        }
+        long recipient = party.acting.wallet().account(creditor);
+        LongFunction<Operation.PayRequest> paying = sum -> new Operation.PayRequest(
+                recipient, sum, ClaimReference.of(PaymentRun.normalised(name)), new ClaimCode(party.own(), 0).asMade());
+        party.acting.perform(session -> {
+            long sum = amount == null
+                    ? leftOf(name, party.dues(session, creditor), session, unfinished(party, paying, session))
+                    : session.unit().parse(amount);
+            // All that is left cannot have been paid, though last month's rent was as much.
+            session.outbox().heedOtherDevices(amount != null);
+            if (!party.acting.isBesideRent()) {
+                try {
+                    requireNotPaidByHand(name, party.dues(session, creditor), session);
+                } catch (CompletionException failure) {
+                    // A bookkeeper may pay, but not read.
+                    if (party.treasury == null || !LedgerException.isDenial(failure)) {
+                        throw failure;
+                    }
+                }
+            }
+            Operation.PayRequest payment = paying.apply(sum);
+            long before = left == null ? 0 : session.unit().parse(left);
+            return party.treasury == null
+                    ? payment
+                    : new Operation.PayFrom(party.own(), payment, amount == null ? sum : before);
+        });
+    }
+
+    /** What an interrupted command meant to pay. If that is done, nothing is left to work it out from. */
+    private static Optional<Long> unfinished(Party party, LongFunction<Operation.PayRequest> paying, Session session) {
+        long signer = party.acting.signersAccount();
+        try {
+            return session.outbox().folder().pending(action -> action.signer() == signer).stream()
+                    .flatMap(action -> switch (action.operation()) {
+                        case Operation.PayRequest own -> Stream.of(own);
+                        case Operation.PayFrom all
+                        when all.left() == all.invoice().amount() -> Stream.of(all.invoice());
+                        default -> Stream.<Operation.PayRequest>empty();
+                    })
+                    .filter(payment -> payment.equals(paying.apply(payment.amount())))
+                    .map(Operation.PayRequest::amount)
+                    .findFirst();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** As before a collection. What bears the rent's own name has gone to it, whether or not its mandate has ended. */
+    private static void requireNotPaidByHand(String name, Dues dues, Session session) {
+        List<Due> months = dues.owedBy().stream()
+                .filter(due -> due.key().isOfRent() && isCalled(name, due))
+                .toList();
+        if (months.isEmpty()) {
+            return;
+        }
+        Due oldest = months.getFirst();
+        var rents = new ArrayList<>(dues.landlords().getOrDefault(oldest.creditor(), List.of()));
+        if (oldest.mandate().isEmpty()) {
+            rents.add(new Tenancy(
+                    oldest.claim().name(), oldest.claim().amount(), oldest.key().month(), false, true));
+        }
+        List<Operation.Collect> all = months.stream()
+                .map(due -> new Operation.Collect(
+                        due.debtor(),
+                        due.claim().name(),
+                        due.creditor(),
+                        due.claim().left(),
+                        due.key().month()))
+                .toList();
+        var byHand =
+                new RentByHand(session.client(), oldest.debtor(), oldest.key().month());
+        byHand.readNewLines();
+        byHand.openReferencesFor(all);
+        for (Operation.Collect month : all) {
+            byHand.lookalikeOf(month, month.month().orElseThrow(), () -> rents).ifPresent(line -> {
+                throw new CommandException(OutboxWords.looksPaid(month, line, session.unit()));
+            });
+        }
+    }
+
+    /** Not of an invoice that is only offered, whose amount the member may never have seen. */
+    private static long leftOf(String name, Dues dues, Session session, Optional<Long> unfinished) {
+        List<Due> owed =
+                dues.owedBy().stream().filter(due -> isCalled(name, due)).toList();
+        if (owed.isEmpty()) {
+            if (unfinished.isPresent() && dues.offered().stream().noneMatch(due -> isCalled(name, due))) {
+                return unfinished.get();
+            }
+            Due offer = called(name, dues.offered().stream(), session).getFirst();
+            throw new CommandException(
+                    "say how much you pay, since you have not accepted it: " + ClaimWords.of(offer, session.unit()));
+        }
+        boolean isRent = owed.stream().anyMatch(due -> due.key().isOfRent());
+        // Of two rents that differ only in spelling, a payment goes to one.
+        Predicate<Due> isExact =
+                due -> due.mandate().filter(rent -> rent.name().equals(name)).isPresent();
+        return owed.stream()
+                .filter(
+                        owed.stream().anyMatch(isExact)
+                                ? isExact
+                                : due -> due.key().isOfRent() == isRent)
+                .mapToLong(due -> due.claim().left())
+                .reduce(0, Math::addExact);
+    }
+
+    @Command(
+            name = "forgive",
+            description = "Give up a claim or a part of it, or withdraw an invoice. It cannot be undone.")
+    void forgive(
+            @Mixin Party party,
+            @Parameters(paramLabel = "DEBTOR", description = DEBTOR_HELP) String debtor,
+            @Parameters(paramLabel = NAME) String name,
+            @Parameters(
+                            paramLabel = AMOUNT,
+                            arity = "0..1",
+                            description = "How much of it is then forgiven in all (default: all that is unpaid).")
+                    @Nullable
+                    String amount,
+            @Option(names = "--month", paramLabel = "YYYY-MM", description = "Which month of a rent.") @Nullable
+                    YearMonth month)
+            throws IOException {
+        party.change(session -> {
+            Due due = called(name, party.dues(session, debtor).owedTo().stream(), session).stream()
+                    .filter(each -> month == null
+                            ? !each.key().isOfRent()
+                            : each.key().slot() == ClaimKey.slotOf(Months.number(month)))
+                    .findFirst()
+                    .orElseThrow(() -> new CommandException(
+                            month == null ? "that is a rent: say which --month" : "nothing is owed for " + month));
+            return amount == null
+                    ? due.forgiveness().change()
+                    : ClaimChange.forgive(
+                            due.debtor(),
+                            due.claim().name(),
+                            due.key().slot(),
+                            session.unit().parse(amount));
+        });
+    }
+
+    @Command(
+            name = "refund",
+            description =
+                    "Owe a customer back some of what they paid of an invoice. Then pay it with 'commons claim pay'.")
+    void refund(
+            @Mixin Party party,
+            @Parameters(paramLabel = "CUSTOMER") String customer,
+            @Parameters(paramLabel = NAME, description = "The invoice's.") String name,
+            @Parameters(paramLabel = AMOUNT, description = "How much of it is then refunded in all.") String amount)
+            throws IOException {
+        if (party.change(session -> ClaimChange.refund(
+                party.other(customer),
+                PaymentRun.normalised(name),
+                session.unit().parse(amount)))) {
+            party.acting
+                    .home()
+                    .say("It is owed, and NOT yet paid. Pay it with 'commons claim pay', under the same name.");
+        }
+    }
+
+    private static boolean isCalled(String name, Due due) {
+        return PaymentName.same(due.claim().name(), PaymentRun.normalised(name));
+    }
+
+    private static List<Due> called(String name, Stream<Due> all, Session session) {
+        List<Due> found = all.filter(due -> isCalled(name, due)).toList();
+        if (found.isEmpty()) {
+            throw new CommandException("nothing was sent, because as of " + session.asOf()
+                    + " there is no such open claim called \"" + Words.harmless(name) + "\"");
+        }
+        return found;
+    }
+
+    @Command(name = "list", description = "What an account is owed, and what it owes, proved complete.")
+    void list(
+            @Mixin Online online,
+            @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account,
+            @Option(names = "--settled", description = "Its invoices that have ended, instead.") boolean isOfSettled)
+            throws IOException {
+        try (Session session = online.open()) {
+            Dues dues = duesOf(account, online, session);
+            if (isOfSettled) {
+                show("Settled", dues.settled(), online, session);
+                return;
+            }
+            Dues.Receivables receivables = dues.receivables();
+            Map<Boolean, List<Due>> owed = receivables.owed().stream()
+                    .collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
+            show("Owed to it", owed.getOrDefault(true, List.of()), online, session);
+            show("Asked of others, and not accepted", owed.getOrDefault(false, List.of()), online, session);
+            show(
+                    "Promised monthly, by anybody who likes, and not yet collected",
+                    receivables.promised(),
+                    online,
+                    session);
+            show("Owed by it", dues.owedBy(), online, session);
+            show("Asked of it, by anybody who likes, and not accepted", dues.offered(), online, session);
+        }
+    }
+
+    @Command(
+            name = "arrears",
+            description =
+                    "The rents and accepted invoices that are owed to an account and past their day, proved complete.")
+    void arrears(
+            @Mixin Online online,
+            @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account,
+            @Option(
+                            names = "--out",
+                            converter = OutputFile.OfClaims.class,
+                            paramLabel = "FILE.csv",
+                            description = "Save them there, instead.")
+                    @Nullable
+                    Path out)
+            throws IOException {
+        try (Session session = online.open()) {
+            Dues.Receivables receivables = duesOf(account, online, session).receivables();
+            LocalDate today =
+                    LocalDate.ofInstant(Instant.ofEpochMilli(session.lastReadMillis()), ZoneId.systemDefault());
+            List<Due> late = receivables.owed().stream()
+                    .filter(due -> due.isInArrearsOn(today))
+                    .toList();
+            if (out == null) {
+                show("In arrears", late, online, session);
+            } else {
+                ClaimSheet.write(out, late, session.unit());
+                online.home().say(summaryOf("In arrears", late, session));
+            }
+            if (!receivables.promised().isEmpty()) {
+                online.home()
+                        .say(ClaimWords.ofNewTenants(receivables.promised()).strip());
+            }
+        }
+    }
+
+    private static Dues duesOf(String account, Online online, Session session) {
+        long number = online.home().wallet().account(account);
+        session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
+        return session.duesOf(number);
+    }
+
+    private static void show(String title, List<Due> dues, Online online, Session session) {
+        Unit unit = session.unit();
+        online.home()
+                .say(Stream.concat(
+                                Stream.of(summaryOf(title, dues, session)),
+                                dues.stream().map(due -> "  " + ClaimWords.of(due, unit)))
+                        .collect(Collectors.joining(System.lineSeparator())));
+    }
+
+    /** Anybody can promise more than there is, so the sum may not fit. */
+    private static String summaryOf(String title, List<Due> dues, Session session) {
+        BigInteger left = dues.stream()
+                .filter(due -> due.claim().isOpen())
+                .map(due -> BigInteger.valueOf(due.claim().left()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+        String sum = left.bitLength() < Long.SIZE ? session.unit().format(left.longValue()) : "more than can be paid";
+        return String.format(
+                Locale.ROOT, "%s: %,d, with %s left (proved at %s)", title, dues.size(), sum, session.asOf());
+    }
+}

@@ -1,0 +1,109 @@
+package coop.tidewater.cli.member;
+
+import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Member;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "key", description = "Make, list and change keys.")
+public final class KeyCommands {
+    static final String DEVICE_HELP =
+            "The link that a device's page shows, a key's code, or the name of a key of yours.";
+
+    @Command(name = "new", description = "Make a key. A steward can then enrol it by its code.")
+    void create(@Mixin Home home, @Parameters(paramLabel = "NAME") String name) throws IOException {
+        home.say("The code of " + name + ", which is no secret, is "
+                + NewKey.forEnrolment(home.wallet().newKey(name).secret()).code());
+        home.requireWritten();
+    }
+
+    @Command(name = "code", description = "Show a key's code, which proves that you hold it.")
+    void code(
+            @Mixin Home home,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--for",
+                            paramLabel = "ACCOUNT",
+                            description = "To act for this account, instead of for a new one.")
+                    @Nullable
+                    String account) {
+        SigningKey secret = home.wallet().key(name).secret();
+        NewKey key = account == null
+                ? NewKey.forEnrolment(secret)
+                : NewKey.forRotation(secret, home.wallet().account(account));
+        home.say(key.code());
+        home.requireWritten();
+    }
+
+    @Command(name = "list", description = "List your keys: name, account, public key.")
+    void list(@Mixin Home home) throws IOException {
+        for (Wallet.Key key : home.wallet().keys()) {
+            home.say("%-12s %-10s %s"
+                    .formatted(
+                            key.name(),
+                            key.account().map(AccountName::of).orElse("-"),
+                            key.secret().publicKey()));
+        }
+    }
+
+    @Command(name = "link", description = "Note the account that a steward has opened for a key of yours.")
+    void link(
+            @Mixin Online online,
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "ACCOUNT") String account)
+            throws IOException {
+        Wallet wallet = online.home().wallet();
+        try (Session session = online.open()) {
+            Member member = session.client()
+                    .member(wallet.account(account), wallet.key(name).secret())
+                    .join();
+            wallet.link(wallet.key(name), member.account());
+            online.home().say("The key " + name + " speaks for " + AccountName.of(member.account()) + ".");
+        }
+    }
+
+    @Command(
+            name = "add",
+            description = "Let another device act for your account. 'commons access revoke' removes one.")
+    void add(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
+            throws IOException {
+        long account = acting.signersAccount();
+        NewKey added = acting.wallet().keyFor(account, key);
+        acting.perform(
+                session -> {
+                    if (acting.sends()) {
+                        session.handOver(acting.key(), added.key());
+                    }
+                    return new Operation.AddKey(added);
+                },
+                _ -> acting.linkIfHere(key, account));
+    }
+
+    @Command(
+            name = "rotate",
+            description =
+                    "Replace your key by a new one. The old one stops working. Other keys and monthly payments stay, even a thief's: against a thief, use 'commons access recover'.")
+    void rotate(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key,
+            @Option(
+                            names = "--leave-behind",
+                            description =
+                                    "Replace it even if the new key cannot be given all your closed spaces and sealed references.")
+                    boolean leavesBehind)
+            throws IOException {
+        new Rotation(acting, key, acting.wallet().keyFor(acting.signersAccount(), key), leavesBehind).perform();
+    }
+}

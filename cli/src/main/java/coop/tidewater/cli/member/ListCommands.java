@@ -1,0 +1,98 @@
+package coop.tidewater.cli.member;
+
+import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "list", description = "Show a list of accounts, proved complete.")
+public final class ListCommands {
+    private static final String SPACE = "SPACE";
+    private static final String ACCOUNT = "ACCOUNT";
+
+    @Command(name = "accounts", description = "A co-op's accounts.")
+    void accounts(@Mixin Online online, @Parameters(paramLabel = "COOP") long coop) throws IOException {
+        show(online, Sorts.ACCOUNTS, coop, _ -> "");
+    }
+
+    @Command(name = "members", description = "A space's members, with their roles.")
+    void members(@Mixin Online online, @Parameters(paramLabel = SPACE) long space) throws IOException {
+        show(online, Sorts.MEMBERS, space, role -> " " + Words.of(role));
+    }
+
+    @Command(name = "moderators", description = "A space's moderators and admins.")
+    void moderators(@Mixin Online online, @Parameters(paramLabel = SPACE) long space) throws IOException {
+        show(online, Sorts.MODERATORS, space, role -> " " + Words.of(role));
+    }
+
+    @Command(
+            name = "bans",
+            description = "A space's bans, and the invitations that their guests' accounts do not show.")
+    void bans(@Mixin Online online, @Parameters(paramLabel = SPACE) long space) throws IOException {
+        show(online, Sorts.LISTINGS, space, listing -> listing.isBan() ? " is banned" : " is invited");
+    }
+
+    @Command(name = "tenants", description = "The monthly payments to an account.")
+    void tenants(
+            @Mixin Online online,
+            @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account)
+            throws IOException {
+        Unit unit = online.unit();
+        show(
+                online,
+                Sorts.TENANTS,
+                online.home().wallet().account(account),
+                rents -> rents.stream().map(rent -> describe(rent, unit)).collect(Collectors.joining(";")));
+    }
+
+    @Command(
+            name = "wards",
+            description = "The accounts that name an account as guardian or officer, as of their last actions.")
+    void wards(
+            @Mixin Online online,
+            @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account)
+            throws IOException {
+        show(
+                online,
+                Sorts.WARDS,
+                online.home().wallet().account(account),
+                office -> " " + office.name().toLowerCase(Locale.ROOT));
+    }
+
+    static String describe(Tenancy rent, Unit unit) {
+        return " \"%s\", %s a month, next for %s%s"
+                .formatted(
+                        Words.harmless(rent.name()),
+                        unit.format(rent.amount()),
+                        Months.named(rent.nextMonth()),
+                        rent.held() ? ", held" : "");
+    }
+
+    private static <V> void show(Online online, Sort<Long, V> sort, long owner, Function<V, String> words)
+            throws IOException {
+        String name = switch (sort.ownerKind()) {
+            case ACCOUNT -> "account " + AccountName.of(owner);
+            case SPACE -> "space " + owner;
+            case COOP -> "co-op " + owner;
+        };
+        Home home = online.home();
+        try (Session session = online.open()) {
+            long count = session.list(
+                    sort, owner, name, (account, value) -> home.say(AccountName.of(account) + words.apply(value)));
+            home.say(String.format(Locale.ROOT, "That is all %,d of %s (proved at %s).", count, name, session.asOf()));
+        }
+    }
+}

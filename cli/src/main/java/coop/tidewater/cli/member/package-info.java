@@ -1,0 +1,2 @@
+/** The commands of members and officers. */
+package coop.tidewater.cli.member;

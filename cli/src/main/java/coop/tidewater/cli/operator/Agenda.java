@@ -1,0 +1,118 @@
+package coop.tidewater.cli.operator;
+
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Proposal;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The open proposals, in plain words and with what each would change. */
+record Agenda(Session session, Governance governance) {
+    List<String> lines() {
+        return governance.proposalsOpenAt(nowMillis()).stream()
+                .flatMap(this::describe)
+                .toList();
+    }
+
+    Optional<Proposal> find(long number) {
+        return governance.proposalsOpenAt(nowMillis()).stream()
+                .filter(open -> open.number() == number)
+                .findFirst();
+    }
+
+    boolean isCarried(Proposal proposal) {
+        return proposal.isCarried(governance.roster(), nowMillis());
+    }
+
+    private long nowMillis() {
+        return session.client().clock().newestBlockMillis();
+    }
+
+    private Stream<String> describe(Proposal proposal) {
+        return Stream.of(
+                "Proposal %d, by co-op %d, is to %s."
+                        .formatted(proposal.number(), proposal.proposer(), Words.of(proposal.change(), session.unit())),
+                "  " + effectOf(proposal.change()),
+                "  " + standingOf(proposal));
+    }
+
+    String standingOf(Proposal proposal) {
+        return "It has %d of the %d approvals that it needs, from %s. %s"
+                .formatted(
+                        proposal.approvers().size(),
+                        proposal.approvalsNeeded(governance.roster(), nowMillis()),
+                        proposal.approvers(),
+                        isCarried(proposal)
+                                ? "Any operator can carry it out: commons roster enact " + proposal.number()
+                                : "It lapses at " + Words.time(proposal.timeMillis() + Proposal.LIFETIME_MILLIS) + ".");
+    }
+
+    private String effectOf(Change change) {
+        Roster roster = governance.roster();
+        return switch (change) {
+            case Change.Admit(Candidate candidate) ->
+                resizing(roster.size() + 1) + inheriting(candidate.seat().id());
+            case Change.Remove _ -> resizing(roster.size() - 1);
+            case Change.Replace(Candidate candidate) -> replacing(candidate.seat());
+            case Change.Issue issue ->
+                "There are " + session.unit().format(governance.supply())
+                        + " now, and nobody can take the new ones back.";
+            case Change.SetFrozen set ->
+                "The account would keep its credits, and " + (set.frozen() ? "could not act." : "could act again.");
+            case Change.SetBudget set ->
+                session.read(new Query.OfCoop(set.coop()))
+                        .value()
+                        .map(coop -> "It now has " + Words.of(coop.budget()) + ".")
+                        .orElse("");
+            case Change.SetCeiling _ ->
+                "Their members can spend that anywhere. If a co-op fails, all who hold a balance bear its debts.";
+            case Change.ScaleBudgets _ -> "Every node must have room for the sum. 'commons status' shows it as it is.";
+            case Change.Upgrade _ ->
+                "The network runs version %d. Nodes without the new one would stop. From the deadline on, %d approvals are enough."
+                        .formatted(roster.version(), roster.supermajority());
+            default -> "It changes where history is kept. No seat and no balance would change.";
+        };
+    }
+
+    private String resizing(int size) {
+        int before = governance.roster().size();
+        return "There would be %d nodes instead of %d, of which %d may be down instead of %d."
+                .formatted(size, before, size - Roster.supermajority(size), before - Roster.supermajority(before));
+    }
+
+    private String inheriting(int id) {
+        return session.read(new Query.OfCoop(id)).value().isPresent()
+                ? " CO-OP " + id + " EXISTS ALREADY: its members and its budget would be this operator's co-op's."
+                : "";
+    }
+
+    private String replacing(Seat seat) {
+        int creator = governance.roster().creatorOf(seat.id());
+        if (creator < 0) {
+            return "That node has no seat now.";
+        }
+        Seat old = governance.roster().seat(creator);
+        return "It replaces " + Words.of(old) + ". "
+                + keysOf(seat, old)
+                + (old.operatorKey().equals(seat.operatorKey())
+                        ? ", and the vote stays with the same key."
+                        : ", and THE VOTE GOES TO ANOTHER KEY.");
+    }
+
+    /** A node makes its two keys together, so no honest proposal changes only the block key. */
+    private static String keysOf(Seat seat, Seat old) {
+        if (!old.nodeKey().equals(seat.nodeKey())) {
+            return "The node gets a new key";
+        }
+        return old.blockKey().equals(seat.blockKey())
+                ? "The node keeps its keys"
+                : "ANOTHER KEY WOULD SIGN THIS SEAT'S BLOCKS";
+    }
+}

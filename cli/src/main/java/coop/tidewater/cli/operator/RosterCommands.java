@@ -1,0 +1,348 @@
+package coop.tidewater.cli.operator;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.cli.founding.SharedFolder;
+import coop.tidewater.cli.member.MemberCommands;
+import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.options.Offline;
+import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.options.OutputFile;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.EvidenceFile;
+import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.migrate.V1Judge;
+import coop.tidewater.node.config.Address;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Proposal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "roster",
+        subcommands = AwaitUpgradeCommand.class,
+        description = "As an operator, propose, approve and enact changes to the network.")
+public final class RosterCommands {
+    private static final String DESCRIPTOR = "DESCRIPTOR";
+    private static final int LAG_SECONDS = 5;
+    private static final String PROPOSAL = "PROPOSAL";
+    private static final String BY_VOTE_HELP = "Propose it to all the operators instead, for an account of any co-op.";
+
+    @Command(name = "show", description = "Show the nodes, the open proposals, and the nodes that were proved to lie.")
+    void show(@Mixin Online online) throws IOException {
+        Home home = online.home();
+        try (Session session = online.open()) {
+            Governance governance = session.governance();
+            Roster roster = governance.roster();
+            home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes, under version " + roster.version()
+                    + " of the protocol. There are " + session.unit().format(governance.supply()) + ". (Proved at "
+                    + session.asOf() + ".)");
+            roster.seats()
+                    .forEach(seat -> home.say("  " + Words.of(seat)
+                            + (governance.addressOf(seat).equals(seat.address())
+                                    ? ""
+                                    : ", moved to " + governance.addressOf(seat))));
+            governance
+                    .publicOperators()
+                    .forEach(operator ->
+                            home.say("Members reach node " + operator.seat() + " at " + operator.publicAddress()));
+            new Agenda(session, governance).lines().forEach(home::say);
+            governance
+                    .convictions()
+                    .forEach(conviction -> home.say(
+                            "Node " + conviction.seat() + " was proved to lie in block " + conviction.height() + "."));
+        }
+    }
+
+    @Command(name = "export-evidence", description = "Save the proof that a node lied.")
+    void exportEvidence(
+            @Mixin Online online,
+            @Parameters(paramLabel = "ID") int id,
+            @Parameters(paramLabel = "FILE", converter = OutputFile.OfEvidence.class) Path file)
+            throws IOException {
+        try (Session session = online.open()) {
+            Governance.Conviction newest = session.governance().convictions().reversed().stream()
+                    .filter(conviction -> conviction.seat() == id)
+                    .findFirst()
+                    .orElseThrow(() -> new CommandException("node " + id + " was never proved to lie"));
+            WholeFile.publish(file, session.client().evidenceFor(newest).join().bytes());
+            online.home().say("Saved. Anyone can check it with: commons roster check-evidence " + file);
+        }
+    }
+
+    @Command(name = "check-evidence", description = "Check, offline, the proof that a node lied.")
+    void checkEvidence(@Mixin Offline offline, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        offline.check(file, "evidence", (bytes, network) -> {
+            var whole = EvidenceFile.fromBytes(bytes);
+            String lie = whole.evidence().isFork() ? "two events for one slot" : "an event that holds a forgery";
+            return "In epoch " + whole.evidence().epoch() + ", " + Words.of(whole.verify(network, new V1Judge()))
+                    + " signed " + lie + ".";
+        });
+    }
+
+    @Command(name = "admit", description = "Propose to seat a new node, or one that has left.")
+    void admit(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
+        acting.perform(new Operation.Propose(new Change.Admit(SharedFolder.readDescriptor(descriptor))));
+    }
+
+    @Command(name = "replace", description = "Propose new keys for a seated node.")
+    void replace(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
+        Candidate candidate = SharedFolder.readDescriptor(descriptor);
+        acting.perform(session -> {
+            Governance governance = session.governance();
+            require(
+                    governance.roster().seats().stream()
+                            .noneMatch(seat -> seat.equals(candidate.seat())
+                                    && governance.addressOf(seat).equals(seat.address())),
+                    descriptor + " has the keys and the address that are seated already, so it would replace nothing."
+                            + " 'commons coop init --new-node-key' makes new keys");
+            return new Operation.Propose(new Change.Replace(candidate));
+        });
+    }
+
+    @Command(name = "remove", description = "Propose to remove a node.")
+    void remove(@Mixin Acting acting, @Parameters(paramLabel = "ID") int id) throws IOException {
+        acting.perform(new Operation.Propose(new Change.Remove(id)));
+    }
+
+    @Command(name = "issue", description = "Propose to create credits.")
+    void issue(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Parameters(paramLabel = "AMOUNT") String amount)
+            throws IOException {
+        acting.perform(session -> new Operation.Propose(new Change.Issue(
+                acting.wallet().account(account), session.unit().parse(amount))));
+    }
+
+    @Command(name = "ceiling", description = "Propose how much credit a co-op may give its members, in all.")
+    void ceiling(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "AMOUNT") String amount,
+            @Option(
+                            names = "--coop",
+                            required = true,
+                            split = ",",
+                            paramLabel = "ID",
+                            description = "Each of these gets that ceiling.")
+                    List<Integer> coops)
+            throws IOException {
+        acting.perform(session -> new Operation.Propose(new Change.SetCeiling(
+                coops.stream().sorted().distinct().toList(), session.unit().parse(amount))));
+    }
+
+    @Command(name = "budget", description = "Propose a new budget for a co-op. 'status --coop' shows its present one.")
+    void budget(@Mixin Acting acting, @Parameters(paramLabel = "ID") int id, @Mixin BudgetOptions options)
+            throws IOException {
+        acting.perform(session -> new Operation.Propose(new Change.SetBudget(
+                id,
+                options.applyTo(
+                        session.find(new Query.OfCoop(id), "co-op " + id).budget()))));
+    }
+
+    @Command(name = "budgets", description = "Propose to scale one limit of every co-op.")
+    void budgets(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "QUOTA", description = "memory, business, personal, posts or history.")
+                    Quota quota,
+            @Parameters(paramLabel = "PERCENT", description = "200 doubles it.") int percent)
+            throws IOException {
+        acting.perform(new Operation.Propose(new Change.ScaleBudgets(quota, percent)));
+    }
+
+    @Command(
+            name = "upgrade",
+            description = "Propose to start a newer version of the protocol, which your own node already speaks.")
+    void upgrade(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "VERSION") int version,
+            @Option(
+                            names = "--grace-days",
+                            paramLabel = "DAYS",
+                            defaultValue = "14",
+                            description =
+                                    "For so long it takes nine tenths of the operators, and then two thirds (default: ${DEFAULT-VALUE}).")
+                    int days)
+            throws IOException {
+        long graceMillis = Duration.ofDays(days).toMillis();
+        require(
+                days >= 0 && graceMillis < Proposal.LIFETIME_MILLIS,
+                "--grace-days is from 0 to 29, since a proposal lapses");
+        acting.perform(session -> {
+            int running = session.governance().roster().version();
+            require(version > running, "the network already runs version " + running);
+            requireOwnNodeSpeaks(version, session, acting);
+            return new Operation.Propose(
+                    new Change.Upgrade(version, session.client().clock().newestBlockMillis() + graceMillis));
+        });
+    }
+
+    @Command(
+            name = "approve",
+            description = "Approve a proposal that you have read in 'status'. The last approval carries it out.")
+    void approve(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
+        Optional<Outcome> approved = acting.perform(session -> {
+            Change change = changeOf(session, proposal);
+            if (change instanceof Change.Upgrade upgrade) {
+                requireOwnNodeSpeaks(upgrade.version(), session, acting);
+            }
+            return new Operation.Approve(proposal, change);
+        });
+        if (approved.isPresent()) {
+            acting.followUp(session -> enactmentIfCarried(proposal, session, acting.home()));
+        }
+    }
+
+    /** An action of its own, so that one receipt proves what was done. The read reflects the approval, so the last one sees them all. */
+    private static Optional<Operation> enactmentIfCarried(long number, Session session, Home home) {
+        var agenda = new Agenda(session, session.governance());
+        Optional<Proposal> open = agenda.find(number);
+        open.filter(proposal -> !agenda.isCarried(proposal))
+                .map(agenda::standingOf)
+                .ifPresent(home::say);
+        return open.filter(agenda::isCarried).map(proposal -> new Operation.Enact(number, proposal.change()));
+    }
+
+    /** Only the node's word, and only against mistakes: an operator who approves is counted on. */
+    private static void requireOwnNodeSpeaks(int version, Session session, Acting acting) {
+        if (version == Version.oldest()) {
+            // No node speaks both that version and the one before. The operator has its release, which is this one.
+            return;
+        }
+        int seat = session.governance()
+                .seatOperatedBy(session.accountOf(acting.key()))
+                .orElse(-1);
+        boolean speaks = session.client().nodes().stream()
+                .map(node -> node.status()
+                        .orTimeout(LAG_SECONDS, TimeUnit.SECONDS)
+                        .thenApply(status ->
+                                status.node().id() == seat && status.node().newestVersion() >= version)
+                        .exceptionally(_ -> false))
+                .toList()
+                .stream()
+                .anyMatch(CompletableFuture::join);
+        require(
+                speaks,
+                "your own node does not say that it speaks version " + version
+                        + ". Install the new release first, or name your node with --node");
+    }
+
+    @Command(name = "withdraw", description = "Take back your approval of a proposal that is still open.")
+    void withdraw(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
+        acting.perform(new Operation.WithdrawApproval(proposal));
+    }
+
+    @Command(name = "move", description = "Say where other nodes now reach your own. It needs no approval.")
+    void move(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "HOST:PORT|none", description = "None if it can only dial out.") String address)
+            throws IOException {
+        acting.perform(moveTo(address));
+    }
+
+    /** The ledger takes any five digits for a port. */
+    static Operation.Move moveTo(String address) {
+        var move = new Operation.Move(address);
+        if (!address.equals(Seat.NO_ADDRESS)) {
+            Address.parse(address);
+        }
+        return move;
+    }
+
+    private static Change changeOf(Session session, long proposal) {
+        return governanceSince(proposal, session).proposals().stream()
+                .filter(open -> open.number() == proposal)
+                .map(Proposal::change)
+                .findFirst()
+                .orElseThrow(() -> new CommandException("there is no open proposal " + proposal));
+    }
+
+    /** Another operator may have had the proposal's receipt a moment before the node that answers here has its block. */
+    private static Governance governanceSince(long proposal, Session session) {
+        Governance governance = session.governance();
+        for (int left = LAG_SECONDS; left > 0 && governance.proposalCount() <= proposal; left--) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+            governance = session.governance();
+        }
+        return governance;
+    }
+
+    @Command(
+            name = "enact",
+            description = "Carry out a proposal that came to have enough approvals in another way, as by its deadline.")
+    void enact(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
+        acting.perform(session -> new Operation.Enact(proposal, changeOf(session, proposal)));
+    }
+
+    @Command(
+            name = "appoint-steward",
+            description = "Open an account for a steward of your own co-op. It needs no approval.")
+    void appointSteward(
+            @Mixin Acting acting, @Parameters(paramLabel = "KEY", description = MemberCommands.KEY_HELP) String key)
+            throws IOException {
+        acting.openAccount(key, Operation.AppointSteward::new);
+    }
+
+    @Command(
+            name = "public-address",
+            description = "Say where any member may reach your own node. It needs no approval.")
+    void publicAddress(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "URL|none", description = "As in https://ledger.example.coop:8700.") String url)
+            throws IOException {
+        acting.perform(new Operation.SetPublicAddress(url.equals("none") ? "" : url.replaceAll("/$", "")));
+    }
+
+    @Command(name = "dismiss-steward", description = "Make a steward of your own co-op an ordinary member.")
+    void dismissSteward(@Mixin Acting acting, @Parameters(paramLabel = "ACCOUNT") String account) throws IOException {
+        acting.perform(new Operation.DismissSteward(acting.wallet().account(account)));
+    }
+
+    @Command(
+            name = "freeze",
+            description = "Stop the actions of an account of your own co-op. It keeps its credits, and can be paid.")
+    void freeze(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Option(names = "--by-vote", description = BY_VOTE_HELP) boolean byVote)
+            throws IOException {
+        acting.perform(setFrozen(acting.wallet().account(account), true, byVote));
+    }
+
+    @Command(name = "unfreeze", description = "Let a frozen account act again.")
+    void unfreeze(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ACCOUNT") String account,
+            @Option(names = "--by-vote", description = BY_VOTE_HELP) boolean byVote)
+            throws IOException {
+        acting.perform(setFrozen(acting.wallet().account(account), false, byVote));
+    }
+
+    private static Operation setFrozen(long account, boolean frozen, boolean byVote) {
+        return byVote
+                ? new Operation.Propose(new Change.SetFrozen(account, frozen))
+                : new Operation.SetFrozen(account, frozen);
+    }
+}

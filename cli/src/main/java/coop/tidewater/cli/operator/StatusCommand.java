@@ -1,0 +1,98 @@
+package coop.tidewater.cli.operator;
+
+import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.options.Task;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Governance;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description =
+                "Ask each node how it is, which is only their word, and show the open proposals and who uses what. Fails if none is serving.")
+public final class StatusCommand implements Task {
+    private static final int TIMEOUT_SECONDS = 3;
+
+    private record Report(boolean serving, String text) {}
+
+    @Mixin
+    private Online online;
+
+    @Option(names = "--top", paramLabel = "N", description = "How many co-ops' usage to show (default: 5).")
+    private int top = 5;
+
+    @Option(names = "--coop", paramLabel = "ID", description = "Show this co-op's budget and usage instead.")
+    private @Nullable Integer coop;
+
+    @Option(names = "--account", paramLabel = "ACCOUNT", description = "Show this account's usage instead.")
+    private @Nullable String account;
+
+    @Override
+    public void perform() throws IOException {
+        try (Session session = online.open()) {
+            Hash network = session.client().verifier().network();
+            List<CompletableFuture<Report>> asked = session.client().nodes().stream()
+                    .map(node -> ask(node, network))
+                    .toList();
+            online.home().say("Network " + network);
+            asked.forEach(report -> online.home().say("  " + report.join().text()));
+            if (asked.stream().noneMatch(report -> report.join().serving())) {
+                throw new CommandException("no node is serving");
+            }
+            Governance governance = session.governance();
+            new Agenda(session, governance).lines().forEach(online.home()::say);
+            online.home().say(Words.of(governance.archives()));
+            usage(new QuotaReport(session)).forEach(online.home()::say);
+        }
+    }
+
+    private List<String> usage(QuotaReport report) throws IOException {
+        if (account != null) {
+            return report.ofAccount(online.home().wallet().account(account));
+        }
+        return coop == null ? report.ofCoops(Math.max(0, top)) : report.ofCoop(coop);
+    }
+
+    private static CompletableFuture<Report> ask(NodeClient node, Hash network) {
+        String address = node.endpoint() + "  ";
+        return node.status()
+                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .thenApply(status -> status.network().equals(network)
+                        ? new Report(status.node().isServing(), address + describe(status))
+                        : new Report(false, address + "is in another network"))
+                .exceptionally(failure -> new Report(false, address + "does not answer" + reasonIn(failure)));
+    }
+
+    private static String reasonIn(Throwable failure) {
+        return failure.getCause() instanceof LedgerException known
+                ? " (" + Words.harmless(known.problem().detail()) + ")"
+                : "";
+    }
+
+    private static String describe(Response.Status status) {
+        NodeStatus node = status.node();
+        return "node %d is %s: position %d, block %d, epoch %d, %d peers%s"
+                .formatted(
+                        node.id(),
+                        Words.of(node.phase()),
+                        status.position(),
+                        status.height(),
+                        status.epoch(),
+                        node.peers(),
+                        node.reason().isEmpty() ? "" : " (" + Words.harmless(node.reason()) + ")");
+    }
+}

@@ -1,0 +1,132 @@
+package coop.tidewater.client.feed;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.LedgerFeed;
+import coop.tidewater.client.NodeClient;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.Statement;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.LineChain;
+import coop.tidewater.protocol.wire.Encoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A filtered feed from one node at a time. It chains each account's lines, and compares the result with the account's proved record. */
+public final class FilteredEvents implements FeedSource {
+    private final LedgerClient client;
+    private final FeedFilter filter;
+    private final Consumer<LedgerException> onFault;
+    private @Nullable FeedConnection connection;
+
+    /** As of the end of the last stretch. */
+    private @Nullable Map<Long, LineChain> chains;
+
+    private int turn;
+
+    public FilteredEvents(LedgerClient client, FeedFilter filter, Consumer<LedgerException> onFault) {
+        this.client = client;
+        this.filter = filter;
+        this.onFault = onFault;
+    }
+
+    @Override
+    public FeedSource.Stretch after(long position, BlockHeader newest) throws InterruptedException {
+        if (newest.position() <= position) {
+            return FeedSource.Stretch.none(position, newest);
+        }
+        Map<Long, LineChain> before = chains == null ? provedChainsAt(position) : chains;
+        List<NodeClient> nodes = client.nodes();
+        for (int tries = 1; ; tries++) {
+            NodeClient node = nodes.get(turn % nodes.size());
+            FeedConnection open = connectionAt(position, node);
+            var entries = new ArrayList<LedgerFeed.Entry>();
+            LedgerException fault = null;
+            try {
+                open.readThrough(newest.position(), entries);
+            } catch (LedgerException e) {
+                fault = turnFrom(node, e);
+            }
+            long through = open.position();
+            Map<Long, LineChain> extended = extend(before, entries);
+            if (through > position && extended.equals(provedChainsAt(through))) {
+                chains = extended;
+                return new FeedSource.Stretch(entries, through, through == newest.position() ? newest.timeMillis() : 0);
+            }
+            if (fault == null) {
+                fault = turnFrom(node, LedgerException.forged("the feed left out an entry after position " + position));
+            }
+            if (tries == nodes.size()) {
+                throw new CompletionException(fault);
+            }
+        }
+    }
+
+    private FeedConnection connectionAt(long position, NodeClient node) {
+        if (connection == null || connection.position() != position) {
+            hangUp();
+            connection = new FeedConnection(client, node, filter, position);
+        }
+        return connection;
+    }
+
+    private LedgerException turnFrom(NodeClient node, LedgerException fault) {
+        hangUp();
+        turn++;
+        var named = new LedgerException(
+                fault.code(), node.endpoint() + ": " + fault.problem().detail());
+        onFault.accept(named);
+        return named;
+    }
+
+    private static Map<Long, LineChain> extend(Map<Long, LineChain> before, List<LedgerFeed.Entry> entries) {
+        var after = new HashMap<>(before);
+        for (LedgerFeed.Entry entry : entries) {
+            entry.forEachParty(party ->
+                    after.computeIfPresent(party, (_, chain) -> chain.extend(entry.lineOf(party), new Encoder())));
+        }
+        return after;
+    }
+
+    private Map<Long, LineChain> provedChainsAt(long position) {
+        var readings = new HashMap<Long, CompletableFuture<Reading<Account>>>();
+        filter.accounts().forEach(account -> readings.put(account, client.readNewest(new Query.OfAccount(account))));
+        var proved = new HashMap<Long, LineChain>();
+        readings.forEach((account, reading) -> proved.put(
+                account,
+                reading.join()
+                        .value()
+                        .map(later -> Statement.pointAt(client, account, later, position)
+                                .chain())
+                        .orElse(LineChain.EMPTY)));
+        return proved;
+    }
+
+    /** Each look reads every account. */
+    @Override
+    public Duration pollInterval() {
+        return Duration.ofMillis(200L + 5L * filter.accounts().size());
+    }
+
+    @Override
+    public void reset() {
+        hangUp();
+        chains = null;
+    }
+
+    private void hangUp() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package coop.tidewater.client.payments;
+
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.SealedReferences;
+import coop.tidewater.client.Statement;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.StatementLine;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Looks on a payer's proved statement for what any of their devices has paid. It blocks, and fails if no node gives that statement. */
+public record EqualPayments(LedgerClient client, long payer, Reading<Account> present) {
+    /** As on the members' page. */
+    private static final Duration RECENT = Duration.ofDays(35);
+
+    private static final int RECENT_LINES = 1_000;
+
+    public Optional<StatementLine> newestSince(long fromMillis, Operation.Transfer terms) {
+        return linesSince(fromMillis).filter(line -> mayPay(line, terms)).findFirst();
+    }
+
+    /**
+     * A recent one after that position, of which the ledger would not know the wish for a repeat.
+     *
+     * @param sealedHere opens what the asker has sealed, even if that has been erased
+     */
+    public Optional<StatementLine> recentTwinOf(
+            Operation wish, long after, Function<Operation, Optional<Opening>> sealedHere) {
+        Operation.Transfer terms = termsOf(wish).orElseThrow();
+        Predicate<Operation> isTwin = earlier -> earlier instanceof SealedTransfer
+                ? sealedHere
+                        .apply(earlier)
+                        .map(opening -> PaymentName.same(opening.text(), terms.reference()))
+                        .orElse(true)
+                : termsOf(earlier).isPresent() && !(leavesAMark(earlier) && leavesAMark(wish));
+        return linesSince(Math.max(0, present.block().timeMillis() - RECENT.toMillis()))
+                .limit(RECENT_LINES)
+                .takeWhile(line -> line.position() > after)
+                .filter(line -> mayPay(line, terms)
+                        && client.entryAt(line.position()).join().transaction() instanceof Action action
+                        && isTwin.test(action.operation()))
+                .findFirst();
+    }
+
+    /** Of a transfer or a request, if it has a reference. */
+    public static Optional<Operation.Transfer> termsOf(Operation operation) {
+        return (operation instanceof Operation.PayRequest request ? request.transfer() : operation)
+                                instanceof Operation.Transfer terms
+                        && !terms.reference().isEmpty()
+                ? Optional.of(terms)
+                : Optional.empty();
+    }
+
+    private static boolean leavesAMark(Operation operation) {
+        return operation instanceof Operation.PayRequest request
+                && ClaimCode.in(request.madeSecond()).isEmpty();
+    }
+
+    private Stream<StatementLine> linesSince(long fromMillis) {
+        return Statement.of(client, payer, new Statement.Period(fromMillis, Long.MAX_VALUE), present)
+                .unopenedEntries()
+                .map(Statement.Entry::line);
+    }
+
+    private boolean mayPay(StatementLine line, Operation.Transfer terms) {
+        return line.flow() == StatementLine.Flow.PAID
+                && line.counterparty() == terms.recipient()
+                && line.amount() == terms.amount()
+                && new SealedReferences(client, payer).mayBeCalled(line, terms.reference());
+    }
+}

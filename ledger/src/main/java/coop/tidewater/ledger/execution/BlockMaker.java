@@ -1,0 +1,398 @@
+package coop.tidewater.ledger.execution;
+
+import coop.tidewater.ledger.lines.LineLog;
+import coop.tidewater.ledger.rules.Conversion;
+import coop.tidewater.ledger.rules.LedgerRules;
+import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.ledger.rules.access.Stall;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.Hold;
+import coop.tidewater.protocol.proof.Evidence;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Turns rounds into blocks, one after the other, and holds each until it is certified. One block's roots may be hashed while the next one's actions run. */
+public final class BlockMaker {
+    /** Actions are applied, chained into statements and encoded again in waves, whose records stay in the processor's cache meanwhile. */
+    private static final int WAVE_POSITIONS = 16;
+
+    public record Link(Applied applied, byte[] body, Outcomes outcomes, LineLog lines) {}
+
+    /**
+     * @param placed which of the actions took a position
+     * @param link finishes the block, unless that is done
+     */
+    private record Making(BitSet placed, Supplier<Link> link) {
+        Applied appliedFrom(List<CheckedEvent> events) {
+            var placedByEvent = new ArrayList<Integer>(events.size());
+            int first = 0;
+            for (CheckedEvent event : events) {
+                placedByEvent.add(
+                        placed.get(first, first + event.actions().size()).cardinality()
+                                + event.holds().size());
+                first += event.actions().size();
+            }
+            Applied made = link.get().applied;
+            return new Applied(made.header(), made.nextRoster(), placedByEvent);
+        }
+    }
+
+    /** The state has taken this block, but nothing else knows of it. */
+    private record Prepared(Link link, Applied applied, long judgeMillis, VersionEnds earlierEnds) {}
+
+    private record EncodedBody(byte[] bytes, Hash hash) {
+        EncodedBody(byte[] bytes) {
+            this(bytes, BlockBody.hashOf(bytes));
+        }
+    }
+
+    private final Genesis genesis;
+    private final State state;
+    private final Deque<Link> uncertified = new ArrayDeque<>();
+    private volatile Applied newest;
+    private volatile Committee committee;
+
+    /** Of the newest block that has begun. Until that is finished it lacks its hashes, which no rule reads. */
+    private BlockHeader begun;
+
+    private Runnable finishing = () -> {};
+    private boolean isPreparing;
+    private Optional<Prepared> prepared = Optional.empty();
+
+    private VersionEnds versionEnds;
+
+    public BlockMaker(Genesis genesis, State state, Lineage lineage) {
+        this.committee = lineage.newest();
+        this.versionEnds = VersionEnds.of(lineage);
+        this.genesis = genesis;
+        this.state = state;
+        this.newest = new Applied(state.anchor().header(), state.governance().roster());
+        this.begun = newest.header();
+    }
+
+    private static boolean isOfVersion1(Committee epoch) {
+        return Version.isRetired(epoch.roster().version());
+    }
+
+    /** Of those that are finished. */
+    public Applied newest() {
+        return newest;
+    }
+
+    /** Of the block after the newest. */
+    public Committee committee() {
+        return committee;
+    }
+
+    /** Makes the next block, to be taken up or undone by whatever is applied next. */
+    public void prepare(long epoch, long round, long timeMillis, long judgeMillis, List<CheckedEvent> events) {
+        finish();
+        undoPrepared();
+        if (epoch == begun.nextEpoch() && round == begun.nextRound() && !Conversion.isDue(state)) {
+            VersionEnds earlierEnds = versionEnds;
+            isPreparing = true;
+            try {
+                Making block = run(timeMillis, judgeMillis, events);
+                prepared = Optional.of(
+                        new Prepared(block.link.get(), block.appliedFrom(events), judgeMillis, earlierEnds));
+            } finally {
+                isPreparing = false;
+                begun = newest.header();
+            }
+        }
+    }
+
+    /** The prepared block becomes the newest if it is the one wanted, and is otherwise undone. */
+    private Optional<Applied> takePrepared(Predicate<BlockHeader> isWanted) {
+        Optional<Prepared> wanted = prepared.filter(block -> isWanted.test(block.applied.header()));
+        wanted.ifPresentOrElse(block -> adopt(block.link), this::undoPrepared);
+        prepared = Optional.empty();
+        return wanted.map(Prepared::applied);
+    }
+
+    /** Goes back to the certified block, which has that committee after it. None of the others may be a conversion. */
+    public void undoUncertified(Committee afterCertified) {
+        finish();
+        undoPrepared();
+        while (uncertified.pollLast() != null) {
+            state.undoNewest();
+        }
+        begun = state.anchor().header();
+        newest = new Applied(begun, state.governance().roster());
+        committee = afterCertified;
+    }
+
+    private void undoPrepared() {
+        prepared.ifPresent(block -> {
+            state.undoNewest();
+            versionEnds = block.earlierEnds;
+        });
+        prepared = Optional.empty();
+    }
+
+    public Optional<BegunBlock> begin(
+            long epoch, long round, long timeMillis, long judgeMillis, List<CheckedEvent> events) {
+        BlockHeader last = begun;
+        if (epoch < last.nextEpoch() || (epoch == last.nextEpoch() && round < last.nextRound())) {
+            return Optional.empty();
+        }
+        if (epoch != last.nextEpoch() || round != last.nextRound()) {
+            throw new IllegalArgumentException("round " + round + " of epoch " + epoch + " does not follow " + last);
+        }
+        if (prepared.filter(block -> block.judgeMillis != judgeMillis).isPresent()) {
+            undoPrepared();
+        }
+        return takePrepared(block -> block.eventsHash().equals(eventsHashWith(events))
+                        && block.timeMillis() == blockMillisAt(timeMillis))
+                .<BegunBlock>map(made -> () -> made)
+                .or(() -> {
+                    Making block = run(timeMillis, judgeMillis, events);
+                    return Optional.of(() -> block.appliedFrom(events));
+                });
+    }
+
+    private Making run(long timeMillis, long judgeMillis, List<CheckedEvent> events) {
+        Hash eventsHash = eventsHashWith(events);
+        var evidence = new ArrayList<Evidence>();
+        var holds = new ArrayList<Hold>();
+        for (CheckedEvent event : events) {
+            evidence.addAll(event.evidence());
+            holds.addAll(event.holds());
+        }
+        long blockMillis = blockMillisAt(timeMillis);
+        RoundActions actions = RoundActions.of(events, state, begun, blockMillis, judgeMillis);
+        Making block = extend(blockMillis, eventsHash, evidence, actions.tried(), holds, false);
+        return new Making(actions.amongAll(block.placed), block.link);
+    }
+
+    private long blockMillisAt(long roundMillis) {
+        return Math.max(begun.timeMillis(), roundMillis);
+    }
+
+    private Hash eventsHashWith(List<CheckedEvent> events) {
+        var hashes = new Encoder((events.size() + 1) * Hash.BYTES);
+        begun.eventsHash().encode(hashes);
+        for (CheckedEvent event : events) {
+            if (event.epoch() != begun.nextEpoch()) {
+                throw new IllegalArgumentException(
+                        "an event of epoch " + event.epoch() + " is ordered in " + begun.nextEpoch());
+            }
+            event.hash().encode(hashes);
+        }
+        return Hash.of(hashes);
+    }
+
+    public Applied restart(Hash nonce) {
+        finish();
+        undoPrepared();
+        return extend(begun.timeMillis(), begun.eventsHashOfRestart(nonce), List.of(), List.of(), List.of(), true)
+                .link
+                .get()
+                .applied;
+    }
+
+    public BegunBlock begin(BlockToReplay block) {
+        BlockHeader certified = block.header();
+        Supplier<Link> own = certified.height() == begun.height() + 1
+                        && takePrepared(certified::equals).isEmpty()
+                ? rerun(certified, block.body())
+                : () -> held(certified.height());
+        return () -> {
+            Applied made = own.get().applied;
+            requireSame(made, certified);
+            return made;
+        };
+    }
+
+    /** Hands over the oldest uncertified block, which must be this one. */
+    public Link takeCertified(BlockHeader certified) {
+        Link oldest = uncertified.peekFirst();
+        if (oldest == null || oldest.applied.header().height() != certified.height()) {
+            throw new IllegalArgumentException("block " + certified.height() + " is not the next to be certified");
+        }
+        requireSame(oldest.applied, certified);
+        return uncertified.removeFirst();
+    }
+
+    /** Runs the actions of the next block, and compares nothing. */
+    public Link rerun(Block block) {
+        undoPrepared();
+        return rerun(block.header(), BlockBody.of(block)).get();
+    }
+
+    private Supplier<Link> rerun(BlockHeader header, BlockBody body) {
+        List<Action> actions =
+                body.entries().stream().map(BlockBody.Entry::action).toList();
+        boolean isRestart =
+                header.endsEpoch() && body.ruling().filter(Ruling::namesNobody).isPresent();
+        return extend(header.timeMillis(), header.eventsHash(), body.evidence(), actions, body.holds(), isRestart).link;
+    }
+
+    /** What has no effect is left out of the body, so running the body alone gives the same block again. */
+    private Making extend(
+            long timeMillis,
+            Hash eventsHash,
+            List<Evidence> evidence,
+            List<Action> actions,
+            List<Hold> holds,
+            boolean isRestart) {
+        state.requireOpenPage();
+        if (Conversion.isDue(state)) {
+            Conversion.run(state, timeMillis);
+        }
+        BlockHeader last = begun;
+        versionEnds = versionEnds.withBlock(committee.roster().version(), timeMillis);
+        if (!isOfVersion1(committee) && last.timeMillis() == versionEnds.firstMillis()) {
+            Conversion.goOn(state, versionEnds.firstMillis(), timeMillis);
+        }
+        boolean hasPutOffDelays = !genesis.isDemo() && Stall.putOffDelays(state, last.timeMillis(), timeMillis);
+        var rules = new LedgerRules(state, genesis.discipline(), committee, last.height() + 1, timeMillis, versionEnds);
+        var draft = new BlockDraft(state.accounts(), last.position(), timeMillis, actions.size());
+        var placed = new BitSet(actions.size());
+        for (int first = 0; first < actions.size(); ) {
+            List<Action> wave = waveFrom(first, actions);
+            applyWave(wave, first, rules, placed).forEach(draft::add);
+            first += wave.size();
+        }
+        var convicting = new ArrayList<Evidence>();
+        for (Evidence piece : evidence) {
+            if (rules.hear(piece)) {
+                convicting.add(piece);
+            }
+        }
+        var counted = new ArrayList<Hold>();
+        for (Hold hold : holds) {
+            if (counted.size() < Hold.MAX_PER_BLOCK && rules.hear(hold)) {
+                counted.add(hold);
+            }
+        }
+        Optional<Ruling> ruling = isRestart ? Optional.of(rules.restart()) : rules.close();
+        if (hasPutOffDelays && draft.entries.isEmpty() && ruling.isEmpty()) {
+            ruling = Optional.of(Ruling.stall(last.height() + 1));
+        }
+        var body = new BlockBody(convicting, draft.entries, ruling, counted);
+        Roster nextRoster = state.governance().roster();
+
+        int positions = draft.positions() + (body.ruling().isPresent() ? 1 : 0);
+        if (!isRestart) {
+            rules.keepHistory(last.position(), last.timeMillis(), positions);
+        }
+
+        // These three have nothing in common. What no other thread has taken up by then, join does here.
+        ForkJoinTask<Outcomes> hashing =
+                ForkJoinTask.adapt(() -> Outcomes.of(body)).fork();
+        ForkJoinTask<EncodedBody> encoding = ForkJoinTask.adapt(() -> new EncodedBody(body.bytes(draft.encodedEntries)))
+                .fork();
+        finish();
+        Supplier<Hash> stateRoot = state.seal(last.position(), last.position() + positions);
+        begun = new BlockHeader(
+                last.height() + 1,
+                last.nextEpoch(),
+                last.nextRound(),
+                last.position() + positions,
+                positions,
+                timeMillis,
+                newest.header().hash(genesis.hash()),
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                eventsHash,
+                nextRoster.epoch() == last.nextEpoch() ? Optional.empty() : Optional.of(nextRoster.hash()));
+        ForkJoinTask<Link> link = ForkJoinTask.adapt(
+                () -> add(stateRoot.get(), encoding.join(), hashing.join(), nextRoster, draft.lines));
+        finishing = link::invoke;
+        if (begun.endsEpoch()) {
+            finish(); // Its hash names the next epoch.
+        }
+        return new Making(placed, link::invoke);
+    }
+
+    /** Waits for the roots of the newest block that has begun. */
+    void finish() {
+        finishing.run();
+    }
+
+    private Link add(Hash stateRoot, EncodedBody body, Outcomes outcomes, Roster nextRoster, LineLog lines) {
+        begun = new BlockHeader(
+                begun.height(),
+                begun.epoch(),
+                begun.round(),
+                begun.position(),
+                begun.actionCount(),
+                begun.timeMillis(),
+                begun.previous(),
+                outcomes.root(),
+                body.hash,
+                stateRoot,
+                begun.eventsHash(),
+                begun.nextRoster());
+        var link = new Link(new Applied(begun, nextRoster), body.bytes, outcomes, lines);
+        if (!isPreparing) {
+            adopt(link);
+        }
+        return link;
+    }
+
+    private void adopt(Link link) {
+        begun = link.applied.header();
+        committee = committee.after(begun, link.applied.nextRoster());
+        newest = link.applied;
+        uncertified.addLast(link);
+    }
+
+    private static List<Action> waveFrom(int first, List<Action> actions) {
+        int end = first;
+        for (int positions = 0; positions < WAVE_POSITIONS && end < actions.size(); end++) {
+            positions += 1 + actions.get(end).operation().payments();
+        }
+        return actions.subList(first, end);
+    }
+
+    private List<BlockBody.Entry> applyWave(List<Action> wave, int first, LedgerRules rules, BitSet placed) {
+        state.beginWave(wave);
+        var entries = new ArrayList<BlockBody.Entry>(wave.size());
+        for (int i = 0; i < wave.size(); i++) {
+            Optional<Outcome> outcome = rules.apply(wave.get(i));
+            if (outcome.isPresent()) {
+                entries.add(new BlockBody.Entry(wave.get(i), outcome.get()));
+                placed.set(first + i);
+            }
+        }
+        return entries;
+    }
+
+    public Link held(long height) {
+        finish();
+        return uncertified.stream()
+                .filter(link -> link.applied.header().height() == height)
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("block " + height + " is neither next nor uncertified"));
+    }
+
+    private static void requireSame(Applied own, BlockHeader certified) {
+        if (!own.header().equals(certified)) {
+            throw new DivergenceException(own.header(), certified);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package coop.tidewater.ledger.execution;
+
+import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Table;
+import coop.tidewater.ledger.tree.DenseTree;
+import coop.tidewater.ledger.tree.Leaves;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.Hash;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The ids and outcomes of one block's actions, with their tree. It is flat, since it is kept for some seconds. */
+public final class Outcomes {
+    /** Each begins with its id. */
+    private final Run leaves;
+
+    private final List<Outcome> outcomes;
+    private final DenseTree tree = new DenseTree();
+
+    private Outcomes(Run leaves, List<Outcome> outcomes) {
+        this.leaves = leaves;
+        this.outcomes = outcomes;
+        tree.set(Leaves.hashing(leaves));
+    }
+
+    public static Outcomes of(BlockBody body) {
+        var leaves = new Run.Builder(Table.BLOCK_BODIES, body.entries().size(), Hash.BYTES + Integer.BYTES);
+        var outcomes = new ArrayList<Outcome>(body.entries().size());
+        body.forEachLeaf(leaf -> {
+            leaves.add(
+                    outcomes.size(),
+                    out -> leaf.outcome().encodeLeaf(leaf.transaction().id(), out));
+            outcomes.add(leaf.outcome());
+        });
+        return new Outcomes(leaves.build(), outcomes);
+    }
+
+    public int size() {
+        return outcomes.size();
+    }
+
+    Hash root() {
+        return tree.root();
+    }
+
+    public Hash leaf(int index) {
+        return tree.leaf(index);
+    }
+
+    public Hash id(int index) {
+        return Hash.at(leaves.values(), leaves.start(index));
+    }
+
+    public Outcome outcome(int index) {
+        return outcomes.get(index);
+    }
+
+    public List<Hash> path(int index) {
+        return tree.path(index);
+    }
+
+    public List<Hash> subtreeRoots(int level) {
+        return tree.subtreeRoots(level);
+    }
+
+    /** Or -1. */
+    public int indexOf(Hash id) {
+        var bytes = ByteBuffer.wrap(leaves.values());
+        for (int i = 0; i < outcomes.size(); i++) {
+            if (bytes.getLong(leaves.start(i)) == id.first() && id(i).equals(id)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+}

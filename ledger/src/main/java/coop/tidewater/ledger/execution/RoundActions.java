@@ -1,0 +1,135 @@
+package coop.tidewater.ledger.execution;
+
+import coop.tidewater.ledger.rules.Touches;
+import coop.tidewater.ledger.rules.quotas.TouchRation;
+import coop.tidewater.ledger.rules.spaces.LateBallots;
+import coop.tidewater.ledger.state.State;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.block.BlockHeader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Chooses the actions of a round that its block tries. A block that is run again needs none of this, since its body has only those. */
+public record RoundActions(List<Action> all, BitSet deferred) {
+    /** With more than this in a block, fetching at admission may have fallen behind, and the applier must not read page after page. */
+    private static final int MANY_TOUCHES = 1_500;
+
+    static RoundActions of(
+            List<CheckedEvent> events, State state, BlockHeader last, long timeMillis, long judgeMillis) {
+        var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis, state.version());
+        var actions = new ArrayList<Action>();
+        events.forEach(event -> actions.addAll(event.actions()));
+        state.prefetchAccounts(signersInSpaces(actions));
+        var rationed = RoundTouches.of(events, touches, last.height() + 1, timeMillis - last.timeMillis());
+        List<Touches.Touch> allowed =
+                state.pages().areAllInMemory() ? List.of() : rationed.allowed(worthFetchingFor(state::standing));
+        if (allowed.size() > MANY_TOUCHES) {
+            byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
+        }
+        BitSet deferred = rationed.deferred();
+        if (state.isSince(Version.THIRD)) {
+            deferLateBallots(events, new LateBallots(state, timeMillis, judgeMillis), deferred);
+        }
+        return new RoundActions(actions, deferred);
+    }
+
+    /** It reads only the polls of ballots that the ration allows. */
+    private static void deferLateBallots(List<CheckedEvent> events, LateBallots late, BitSet deferred) {
+        int place = 0;
+        for (CheckedEvent event : events) {
+            for (Action action : event.actions()) {
+                if (!deferred.get(place) && late.mustWait(action, event.timeMillis())) {
+                    deferred.set(place);
+                }
+                place++;
+            }
+        }
+    }
+
+    /** Their roles are about to be read. */
+    private static long[] signersInSpaces(List<Action> actions) {
+        var signers = new long[actions.size()];
+        int count = 0;
+        for (Action action : actions) {
+            if (action.operation() instanceof Operation.InSpace) {
+                signers[count++] = action.signer();
+            }
+        }
+        return Arrays.copyOf(signers, count);
+    }
+
+    List<Action> tried() {
+        return deferred.isEmpty() ? all : placesOfTried().mapToObj(all::get).toList();
+    }
+
+    /** Turns places among those that were tried into places among all. */
+    BitSet amongAll(BitSet amongTried) {
+        if (deferred.isEmpty()) {
+            return amongTried;
+        }
+        int[] places = placesOfTried().toArray();
+        return amongTried.stream().map(tried -> places[tried]).collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    private IntStream placesOfTried() {
+        return IntStream.range(0, all.size()).filter(place -> !deferred.get(place));
+    }
+
+    /** Any thread may call it. */
+    public static Optional<Runnable> prefetchOf(CheckedEvent event, State state) {
+        if (state.pages().areAllInMemory()) {
+            return Optional.empty();
+        }
+        var touches = new Touches(
+                state::certifiedAccount,
+                state::certifiedSpace,
+                state.anchor().header().timeMillis(),
+                Version.newest());
+        Collection<List<Touches.Touch>> wanted = byOwner(toPrefetch(event, touches, state::standing).stream());
+        return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
+    }
+
+    /** It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
+    public static List<Touches.Touch> toPrefetch(
+            CheckedEvent event, Touches touches, Function<Action, Standing> standings) {
+        Predicate<Action> isWanted = worthFetchingFor(standings);
+        var wanted = new ArrayList<Touches.Touch>();
+        int left = TouchRation.LEAST_PER_BLOCK / 4;
+        for (var actions = event.actions().iterator(); left > 0 && actions.hasNext(); ) {
+            Action action = actions.next();
+            List<Touches.Touch> own = touches.of(action);
+            if (!own.isEmpty() && isWanted.test(action)) {
+                wanted.addAll(own.subList(0, Math.min(left, own.size())));
+            }
+            left -= own.size();
+        }
+        return wanted;
+    }
+
+    /**
+     * No quota pays for the pages of an action that takes no position: one that is closed, or all but one of the rivals for a number. This
+     * is only a guess, for one pass through some actions. If it is wrong, the applier reads those pages itself.
+     */
+    public static Predicate<Action> worthFetchingFor(Function<Action, Standing> standings) {
+        var numbers = new HashSet<List<Long>>();
+        return action ->
+                standings.apply(action) == Standing.OPEN && numbers.add(List.of(action.signer(), action.number()));
+    }
+
+    private static Collection<List<Touches.Touch>> byOwner(Stream<Touches.Touch> touches) {
+        return touches.collect(Collectors.groupingBy(Touches.Touch::owner)).values();
+    }
+}

@@ -1,0 +1,2 @@
+/** What the operators decide together, convictions, and the sealing of history. */
+package coop.tidewater.ledger.rules.governance;

@@ -1,0 +1,2 @@
+/** What a node measures of itself and its peers. Start at {@link Metrics}. */
+package coop.tidewater.node.metrics;

@@ -1,0 +1,217 @@
+package coop.tidewater.node.runtime;
+
+import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.BegunBlock;
+import coop.tidewater.ledger.execution.BlockToReplay;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.node.log.LogWriter;
+import coop.tidewater.node.rescue.LogAheadOfLedger;
+import coop.tidewater.node.signatures.SignaturePool;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.proof.EpochChange;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.replica.wire.Message;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The ledger's one writer. It applies in the order asked; the replica slows down when too much is uncertified. */
+public final class Applier {
+    /** With so many more blocks waiting, a block's roots are hashed while the next one runs. That delays it a little, and the rest less. */
+    private static final int MIN_WAITING_TO_OVERLAP = 2;
+
+    private record Checked(OrderedRound round, List<CheckedEvent> events) {}
+
+    private final Executor thread;
+    private final Ledger ledger;
+    private final SignaturePool signatures;
+    private final LogWriter log;
+    private final LogAheadOfLedger logAhead;
+    private final ReplicaLoop loop;
+    private final Consumer<Receipts> receipts;
+    private final Restorer restorer;
+    private final Queue<CertifiedHeader> certificates = new ConcurrentLinkedQueue<>();
+    private final AtomicLong restorations = new AtomicLong();
+    private final AtomicInteger waitingBlocks = new AtomicInteger();
+    private final Queue<BlockToReplay> toReplay = new ConcurrentLinkedQueue<>();
+    private Optional<BegunBlock> unreported = Optional.empty();
+    private Optional<Checked> prepared = Optional.empty();
+    private long trimmedHeight;
+
+    public Applier(
+            Executor thread,
+            Ledger ledger,
+            SignaturePool signatures,
+            LogWriter log,
+            LogAheadOfLedger logAhead,
+            ReplicaLoop loop,
+            Consumer<Receipts> receipts) {
+        this.thread = thread;
+        this.ledger = ledger;
+        this.signatures = signatures;
+        this.log = log;
+        this.logAhead = logAhead;
+        this.loop = loop;
+        this.receipts = receipts;
+        this.restorer = new Restorer(ledger, loop::post);
+        thread.execute(restorer::reportShortfall);
+    }
+
+    /** If the round has been decided by its turn, there is no head start to be had. */
+    void prepare(Committee committee, OrderedRound likely) {
+        unlessSkipped(() -> {
+            if (waitingBlocks.get() < MIN_WAITING_TO_OVERLAP) {
+                finishLast();
+            }
+            if (waitingBlocks.get() == 0) {
+                List<CheckedEvent> events = check(committee, likely);
+                prepared = Optional.of(new Checked(likely, events));
+                restorer.extend(() -> ledger.prepare(
+                        committee.id().number(), likely.round(), likely.timeMillis(), likely.judgeMillis(), events));
+            }
+        });
+    }
+
+    private List<CheckedEvent> check(Committee committee, OrderedRound round) {
+        certifyWaiting();
+        List<CheckedEvent> events = prepared.filter(earlier -> earlier.round.equals(round))
+                .map(Checked::events)
+                .orElseGet(() -> signatures.finish(round.events(), committee));
+        prepared = Optional.empty();
+        certifyWaiting();
+        return events;
+    }
+
+    void apply(Committee committee, OrderedRound round) {
+        unlessSkipped(() -> {
+            List<CheckedEvent> events = check(committee, round);
+            extend(() -> ledger.begin(
+                    committee.id().number(), round.round(), round.timeMillis(), round.judgeMillis(), events));
+        });
+    }
+
+    void replay(Block fetched, List<Event> events) {
+        var block = new BlockToReplay(fetched, events);
+        toReplay.add(block);
+        unlessSkipped(() -> {
+            // A node that follows blocks has better uses for its cores than checking what they already settle.
+            signatures.forgetBelow(block.header().epoch(), block.header().round());
+            extend(() -> {
+                toReplay.remove(block);
+                Optional.ofNullable(toReplay.peek()).ifPresent(BlockToReplay::decodeAhead);
+                if (block.header().isRestart()) {
+                    finishLast();
+                    logAhead.requireNothingGivenUpBy(block.header());
+                }
+                return Optional.of(ledger.begin(block));
+            });
+        });
+    }
+
+    private void extend(Supplier<Optional<BegunBlock>> begin) {
+        restorer.extend(() -> {
+            Optional<BegunBlock> begun;
+            try {
+                begun = begin.get();
+            } finally {
+                // If the last block went wrong, that is the cause of whatever this one has thrown.
+                finishLast();
+            }
+            unreported = begun;
+            if (waitingBlocks.get() < MIN_WAITING_TO_OVERLAP) {
+                finishLast();
+            }
+        });
+    }
+
+    private void finishLast() {
+        unreported.map(BegunBlock::finish).ifPresent(this::report);
+        unreported = Optional.empty();
+    }
+
+    /** A snapshot that waited behind the blocks which it skips would gain nothing. */
+    private void unlessSkipped(Runnable step) {
+        long before = restorations.get();
+        waitingBlocks.incrementAndGet();
+        thread.execute(() -> {
+            waitingBlocks.decrementAndGet();
+            if (restorations.get() == before) {
+                step.run();
+            }
+        });
+    }
+
+    void certify(CertifiedHeader certified) {
+        certificates.add(certified);
+        thread.execute(this::certifyWaiting);
+    }
+
+    /** Clients are waiting, so these go ahead of rounds that were asked for earlier. Their own blocks are all applied. */
+    private void certifyWaiting() {
+        for (CertifiedHeader certified; (certified = certificates.poll()) != null; ) {
+            receipts.accept(ledger.certify(certified, certificates));
+            signatures.forgetBelow(certified.header().nextEpoch(), floorAfter(certified.header()));
+            logAhead.certified(certified.header());
+            trimLog();
+            restorer.reportShortfall();
+        }
+    }
+
+    void restore(Anchor snapshot, List<EpochChange> changes) {
+        restorations.incrementAndGet();
+        toReplay.clear();
+        thread.execute(() -> {
+            finishLast();
+            changes.forEach(change ->
+                    logAhead.requireNothingGivenUpBy(change.lastBlock().header()));
+            restorer.restore(snapshot, changes);
+        });
+    }
+
+    void keep(int peer, PieceId id, byte[] chunk) {
+        thread.execute(() -> restorer.keep(peer, id, chunk));
+    }
+
+    void keepSkipped(Block block) {
+        thread.execute(() -> restorer.keepSkipped(block));
+    }
+
+    void keepChains(int peer, Message.AskChains request, byte[] chains) {
+        thread.execute(() -> restorer.keepChains(peer, request, chains));
+    }
+
+    private void report(Applied applied) {
+        loop.post(replica -> {
+            loop.stages().applied(applied.header());
+            replica.applied(applied.header(), applied.nextRoster(), applied.placedByEvent());
+        });
+    }
+
+    /** After a loss of power the graph starts again from the durable block, so the log keeps all above that floor. */
+    private void trimLog() {
+        BlockHeader durable = ledger.durable().header();
+        if (durable.height() > trimmedHeight) {
+            trimmedHeight = durable.height();
+            log.trim(durable.nextEpoch(), floorAfter(durable));
+        }
+    }
+
+    private static long floorAfter(BlockHeader certified) {
+        return certified.nextRound() - 1 - Rules.MAX_STANDARD_DEPTH;
+    }
+}

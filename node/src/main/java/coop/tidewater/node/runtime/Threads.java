@@ -1,0 +1,100 @@
+package coop.tidewater.node.runtime;
+
+import static java.lang.System.Logger.Level.ERROR;
+
+import coop.tidewater.node.Platform;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's working threads, which stop together. An exception that gets out of any task is a broken invariant or a
+ * broken disk, and halts them all: from then on no task begins, so nothing more is signed, written or applied.
+ */
+public final class Threads implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Threads.class.getName());
+
+    private final Platform platform;
+    private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<String> halt = new CompletableFuture<>();
+    private volatile boolean isStopped;
+    private volatile @Nullable Throwable cause;
+
+    public Threads(Platform platform) {
+        this.platform = platform;
+    }
+
+    /** One thread, which runs tasks in the order given. Whoever gives it tasks keeps their number bounded. */
+    public Executor start(String name) {
+        Executor thread = pool(name, 1);
+        return task -> thread.execute(() -> run(name, task));
+    }
+
+    /** Threads for work that changes nothing, and so goes on after a halt: clients must still be told of it. */
+    public Executor pool(String name, int count) {
+        return keep(platform.pool(name, count, false));
+    }
+
+    /** The same, for work that should get only the processor time that the node's other threads leave. */
+    public Executor humblePool(String name, int count) {
+        return keep(platform.pool(name, count, true));
+    }
+
+    private Executor keep(ExecutorService pool) {
+        pools.add(pool);
+        return pool;
+    }
+
+    private void run(String name, Runnable task) {
+        try {
+            if (!isStopped) {
+                task.run();
+            }
+        } catch (RuntimeException | Error failure) {
+            if (!isStopped) {
+                isStopped = true;
+                LOG.log(ERROR, "the " + name + " thread failed", failure);
+                fail(failure);
+            }
+        }
+    }
+
+    public void fail(Throwable failure) {
+        cause = failure;
+        halt(failure.getMessage() == null ? failure.toString() : failure.getMessage());
+    }
+
+    /** What was thrown, if that is why they halted. */
+    public Optional<Throwable> cause() {
+        return Optional.ofNullable(cause);
+    }
+
+    public void halt(String reason) {
+        isStopped = true;
+        halt.complete(reason);
+    }
+
+    public void onHalt(Consumer<String> action) {
+        halt.thenAcceptAsync(action, pool("halt", 1));
+    }
+
+    public Optional<String> haltReason() {
+        return halt.isDone() ? Optional.of(halt.join()) : Optional.empty();
+    }
+
+    public boolean isStopped() {
+        return isStopped;
+    }
+
+    /** Lets the running tasks finish, and drops the rest. It interrupts none, since that would close their files. */
+    @Override
+    public void close() {
+        isStopped = true;
+        pools.forEach(ExecutorService::close);
+    }
+}

@@ -1,0 +1,69 @@
+package coop.tidewater.node.startup;
+
+import static java.lang.System.Logger.Level.INFO;
+
+import coop.tidewater.node.Node;
+import coop.tidewater.node.net.Mesh;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.verifier.VectorUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Readies a new process for load: it loads the libraries, tests the vectors, has the busiest paths compiled and touches the heap. It uses
+ * keys of its own and keeps nothing, so it changes only how long things take.
+ */
+public final class Warmup {
+    private static final System.Logger LOG = System.getLogger(Node.class.getName());
+
+    /** A node with less is one of many on its machine, and compiles only what its load asks for. */
+    private static final long HEAP_BYTES_FOR_A_PEAK = 1L << 30;
+
+    /** A log holds the last few seconds. One with this many actions is of a node that was stopped under load. */
+    private static final int BUSY_LOG_ACTIONS = 10_000;
+
+    private static final AtomicBoolean IS_PROCESS_WARM = new AtomicBoolean();
+
+    private final CompletableFuture<Void> loading = CompletableFuture.runAsync(Warmup::load, Warmup::inTheBackground);
+    private final CompletableFuture<Void> opening = new CompletableFuture<>();
+
+    private static void inTheBackground(Runnable work) {
+        Thread.ofPlatform().name("warmup").daemon().start(work);
+    }
+
+    private static void load() {
+        SigningKey key = SigningKey.generate();
+        var _ = key.sign(new byte[0]);
+        Mesh.loadLibraries(key);
+    }
+
+    /**
+     * A node that was stopped under load falls further behind with every moment. It keeps its cores for opening, and needs no rehearsal,
+     * since catching up is one. Any other node does it all at once, to be ready for the first load.
+     */
+    public void suit(List<Event> logged) {
+        if (Runtime.getRuntime().maxMemory() < HEAP_BYTES_FOR_A_PEAK || IS_PROCESS_WARM.getAndSet(true)) {
+            return;
+        }
+        boolean isInAHurry =
+                logged.stream().mapToLong(event -> event.payload().count()).sum() >= BUSY_LOG_ACTIONS;
+        var _ = (isInAHurry ? opening : loading).thenRun(() -> {
+            VectorUnit.OF_THIS_PROCESS.test().thenAccept(outcome -> LOG.log(INFO, outcome));
+            inTheBackground(() -> HeapToucher.ofThisProcess().ifPresent(heap -> heap.touch(opening::isDone)));
+            if (!isInAHurry) {
+                inTheBackground(Rehearsal::run);
+            }
+        });
+    }
+
+    /** After it no other thread is initialising those libraries. */
+    public void awaitLibraries() {
+        loading.join();
+    }
+
+    public void nodeHasOpened() {
+        opening.complete(null);
+    }
+}
