@@ -55,7 +55,11 @@ final class LongLife {
     private final Deque<Deed> waiting = new ArrayDeque<>();
 
     LongLife(int version, long seed) {
-        town = version == Version.SECOND ? Town.real(version) : Town.inVersion(version);
+        this(version == Version.SECOND ? Town.real(version) : Town.inVersion(version), seed);
+    }
+
+    LongLife(Town town, long seed) {
+        this.town = town;
         ledger = town.open();
         folk = new Townsfolk(new Random(seed), town, ledger);
         var money = new RandomMoneyDeeds(folk);

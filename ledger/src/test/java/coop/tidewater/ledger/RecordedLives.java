@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -14,20 +13,20 @@ import java.util.stream.LongStream;
 import org.tukaani.xz.XZInputStream;
 
 /**
- * Lives as the real version 2 ran them: each round, and the beginning of the hash of the block that came of it. That hash covers the state,
- * the outcomes and the statements' lines. migrate/fixtures/capture-2 runs {@link #main} on that release's own classes.
+ * Lives as an earlier release ran them: each round, and the beginning of the hash of the block that came of it. That hash covers the state,
+ * the outcomes and the statements' lines. {@link #main} records them, on that release's own classes.
  */
-final class Version2Lives {
+final class RecordedLives {
     record Step(LongLife.Round round, long blockMark) {}
 
-    private Version2Lives() {}
+    private RecordedLives() {}
 
-    /** FILE FIRST_SEED SEEDS BLOCKS */
+    /** FILE FIRST_SEED SEEDS BLOCKS VERSION */
     public static void main(String[] arguments) throws IOException {
         long first = Long.parseLong(arguments[1]);
         List<List<Step>> lives = LongStream.range(first, first + Long.parseLong(arguments[2]))
                 .parallel()
-                .mapToObj(seed -> record(seed, Integer.parseInt(arguments[3])))
+                .mapToObj(seed -> record(seed, Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4])))
                 .toList();
         var out = new Encoder()
                 .list(
@@ -38,8 +37,8 @@ final class Version2Lives {
     }
 
     /** A life ends early where that release halts. */
-    private static List<Step> record(long seed, int blocks) {
-        var life = new LongLife(Version.SECOND, seed);
+    private static List<Step> record(long seed, int blocks, int version) {
+        var life = new LongLife(Town.real(version), seed);
         var steps = new ArrayList<Step>();
         try {
             while (steps.size() < blocks) {
@@ -58,7 +57,7 @@ final class Version2Lives {
             return Decoder.whole(
                     in.readAllBytes(),
                     all -> all.list(
-                            Integer.MAX_VALUE, life -> life.list(Integer.MAX_VALUE, Version2Lives::decodeStep)));
+                            Integer.MAX_VALUE, life -> life.list(Integer.MAX_VALUE, RecordedLives::decodeStep)));
         }
     }
 
