@@ -39,8 +39,7 @@ record PinnedEncoding(String type, String meaning, List<String> samples) {
         SortedMap<String, PinnedEncoding> pins = read();
         for (WireType type : WireType.all().toList()) {
             if (!pins.containsKey(type.name()) || List.of(renamed).contains(type.name())) {
-                List<String> samples =
-                        pins.containsKey(type.name()) ? pins.get(type.name()).samples : samplesOf(type);
+                List<String> samples = pins.containsKey(type.name()) ? pins.get(type.name()).samples : samplesOf(type);
                 pins.put(type.name(), new PinnedEncoding(type.name(), meaningOf(type, samples), samples));
             }
         }
@@ -72,7 +71,9 @@ record PinnedEncoding(String type, String meaning, List<String> samples) {
                 // Another value may fit.
             }
         }
-        return found.stream().limit(found.first().length() > 8 * USUAL_BYTES ? 1 : SAMPLES).toList();
+        return found.stream()
+                .limit(found.first().length() > 8 * USUAL_BYTES ? 1 : SAMPLES)
+                .toList();
     }
 
     static Object decoded(WireType type, String sample) {
