@@ -23,18 +23,18 @@ class ScriptedDisasterTest {
 
     private static void play(long seed, Script script) throws IOException {
         var federation = new Federation(4, new SplittableRandom(seed), _ -> {});
-            SignatureMemo.during(() -> federation.story().during(() -> {
-                try (federation) {
-                    federation.computers().forEach(node -> node.start(false));
-                    assertThat(federation.givesAReceiptWithin(60)).isTrue();
-                    script.play(federation, federation.computers());
-                } catch (Federation.Broken _) {
-                    // The monitor says why.
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            }));
-            assertThat(federation.monitor().findings().violations()).isEmpty();
+        SignatureMemo.during(() -> federation.story().during(() -> {
+            try (federation) {
+                federation.computers().forEach(node -> node.start(false));
+                assertThat(federation.givesAReceiptWithin(60)).isTrue();
+                script.play(federation, federation.computers());
+            } catch (Federation.Broken _) {
+                // The monitor says why.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+        assertThat(federation.monitor().findings().violations()).isEmpty();
     }
 
     /** It misses more rounds than the graph is deep, so only blocks can bring it back. */
