@@ -42,10 +42,10 @@ class DisasterTest {
 
     @Test
     @Tag("long")
-    @ExpectedToFail(value = "bug-disasters-1: these are open", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "bug-disasters-1: the first is open", withExceptions = AssertionError.class)
     void openSeeds() {
         assertThat(LongStream.of(13000840, 13001259).mapToObj(seed -> Disaster.run(seed, _ -> {})))
-                .anyMatch(result -> result.violations().isEmpty());
+                .allMatch(result -> result.violations().isEmpty());
     }
 
     @Test
