@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>migrate</artifactId>
-  <description>What reads version 1's stored data. Nothing in it gossips or serves.</description>
+  <description>The frozen rules of earlier versions, and what reads their stored data. Nothing in it gossips or serves.</description>
 
   <dependencies>
     <dependency>

@@ -1,11 +1,17 @@
 package coop.tidewater.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,7 +93,7 @@ class ArchitectureTest {
         var names = new ArrayList<String>();
         for (String module : MODULES) {
             try (Stream<Path> files = Files.walk(Path.of("..", module, "src"))) {
-                files.filter(file -> !file.toString().contains("/migrate/v1/"))
+                files.filter(file -> !file.toString().matches(".*/migrate/v\\d/.*"))
                         .map(file -> file.getFileName().toString())
                         .filter(name -> name.endsWith(".java") && !name.equals("package-info.java"))
                         .forEach(names::add);
@@ -112,6 +118,47 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage(FROZEN)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theFrozenRulesOfVersions2And3DecideByNoLiveRuleOrRecordAndAreUsedOnlyThroughTheirModule() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("coop.tidewater.migrate.v3.ledger..", "coop.tidewater.migrate.v3.protocol..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("coop[.]tidewater[.](?!migrate[.]v3[.]|protocol[.](crypto|wire|roster)[.]"
+                        + "|protocol[.]tree[.](?!Sorts$)|protocol[.]state[.](Owner|PageRef)|protocol[.]Genesis[$]Discipline"
+                        + "|protocol[.](statement[.]LineChain|proof[.]Evidence|event[.]Item)$).*")
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("coop.tidewater.migrate..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("coop.tidewater.migrate.v3..")
+                .check(PRODUCT);
+    }
+
+    /** A roster is the only source of the version, so a rule that cannot ask one cannot depend on it. */
+    @Test
+    void noLiveRuleAsksWhichVersionItIs() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "coop.tidewater.ledger.rules..",
+                        "coop.tidewater.protocol.access..",
+                        "coop.tidewater.protocol.action..",
+                        "coop.tidewater.protocol.claim..",
+                        "coop.tidewater.protocol.poll..",
+                        "coop.tidewater.protocol.quota..",
+                        "coop.tidewater.protocol.records..")
+                .should()
+                .accessTargetWhere(target(owner(type(Roster.class))).and(target(name("version"))))
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Version.class)
                 .check(PRODUCT);
     }
 

@@ -271,7 +271,7 @@ public final class Dues {
                 mandates.computeIfAbsent(named, _ -> new ArrayList<>()).add(terms);
             }
             // One that is held may be a thief's. Its payer has yet to agree to its later months.
-            Months.owed(terms.nextMonth(), rent.hasEnded ? rent.owedThrough : month, version())
+            Months.owed(terms.nextMonth(), rent.hasEnded ? rent.owedThrough : month)
                     .forEach(owed -> claims.add(Map.entry(
                             named.withSlot(ClaimKey.slotOf(owed)),
                             Claim.ofRent(terms.name(), terms.amount(), owed)

@@ -18,6 +18,9 @@ public final class Forecasts {
 
     /** It blocks while it reads the accounts that the ledger's own rule asks for, and so throws as {@code join} does. */
     public static Forecast of(LedgerClient client, long signer, PublicKey key, Operation.OfAccess change) {
+        if (client.isInVersion1().join()) {
+            throw new IllegalArgumentException("the network has not yet moved to version 2");
+        }
         long number = change.ward(signer);
         // Only an owner or an officer can grant, and they may read what has been collected.
         Reading<Account> ward = change instanceof Operation.Vote(long _, Motion.Grant _)
@@ -27,8 +30,7 @@ public final class Forecasts {
         var electorate = new Electorate(
                 other -> known.computeIfAbsent(
                         other, _ -> asAccount(Cards.of(client, other).join()).value()),
-                ward.block().timeMillis(),
-                client.verifier().lineage().orElseThrow().newest().roster().version());
+                ward.block().timeMillis());
         return Forecast.of(electorate, signer, key, change);
     }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Forecast;
@@ -126,7 +125,7 @@ class SharedVectorsTest {
             long timeMillis = in.varint();
             List<Account> accounts = in.list(4, Account::decode);
             Forecast found = Forecast.of(
-                    new Electorate(number -> Optional.of(accounts.get((int) number)), timeMillis, Version.newest()),
+                    new Electorate(number -> Optional.of(accounts.get((int) number)), timeMillis),
                     in.varint(),
                     PublicKey.decode(in),
                     (Operation.OfAccess) Operation.decode(in));

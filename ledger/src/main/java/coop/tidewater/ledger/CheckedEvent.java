@@ -47,7 +47,14 @@ public record CheckedEvent(
 
     /** With a test that agrees with {@link Action#verifies}, but may remember what it has already checked. */
     public static CheckedEvent of(Event event, Committee committee, Predicate<Action> verifies) {
-        return byItem(event, committee, item -> CheckedItem.of(item, committee, verifies));
+        Predicate<Action> isGood = readableAnd(verifies, committee);
+        return byItem(event, committee, item -> CheckedItem.of(item, committee, isGood));
+    }
+
+    /** An action that the epoch's version cannot read is a forgery, as it is to that version's own nodes. */
+    public static Predicate<Action> readableAnd(Predicate<Action> verifies, Committee committee) {
+        Rulebook rulebook = Rulebook.of(committee.roster());
+        return action -> rulebook.reads(action) && verifies.test(action);
     }
 
     public static CheckedEvent byItem(Event event, Committee committee, Function<Item, CheckedItem> check) {

@@ -5,7 +5,7 @@ import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineSource;
-import coop.tidewater.ledger.rules.Charge;
+import coop.tidewater.ledger.rules.QuotaCheck;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.LeanBody;
@@ -40,6 +40,7 @@ import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
@@ -151,6 +152,16 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
         return holder.reading(() -> books().state().certifiedPosts().confirms(post, proof));
     }
 
+    /** Whether the certified state's version has such an action at all. A node must carry no other, since that would convict it. */
+    public boolean reads(Action action) {
+        LoadedState held = holder.loaded();
+        return Rulebook.of(
+                        held == null
+                                ? genesis().roster()
+                                : held.state().certifiedGovernance().roster())
+                .reads(action);
+    }
+
     /** Whether an action could still take a position, as far as the certified state shows. It checks no signature. */
     public Standing standing(Action action) {
         LoadedState held = holder.loaded();
@@ -195,17 +206,17 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
 
     /** The quota, if any, for which an entry node should refuse an action whose {@linkplain #standing standing} is open. */
     public Optional<OverQuota> overQuota(Action action) {
-        return charge(action).flatMap(Charge::refusal);
+        return overQuota(action, QuotaCheck::refusal);
     }
 
     /** The quota, if any, for which the rules would give such an action no position. */
     public Optional<OverQuota> passesOver(Action action) {
-        return charge(action).flatMap(Charge::obstacle);
+        return overQuota(action, QuotaCheck::obstacle);
     }
 
-    private Optional<Charge> charge(Action action) {
+    private Optional<OverQuota> overQuota(Action action, Function<QuotaCheck, Optional<OverQuota>> question) {
         LoadedState held = holder.loaded();
-        return held == null ? Optional.empty() : held.state().charge(action);
+        return held == null ? Optional.empty() : held.state().overQuota(action, question);
     }
 
     /** The receipt of one of the last 33 million actions or so. It may wait for the disk. */

@@ -1,14 +1,12 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.LateBallots;
+import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.state.State;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
-import coop.tidewater.protocol.block.BlockHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,36 +25,17 @@ record RoundActions(List<Action> all, BitSet deferred) {
     /** With more than this in a block, fetching at admission may have fallen behind, and the applier must not read page after page. */
     private static final int MANY_TOUCHES = 1_500;
 
-    static RoundActions of(
-            List<CheckedEvent> events, State state, BlockHeader last, long timeMillis, long judgeMillis) {
-        var touches = new Touches(state.accounts()::get, state.spaces()::get, timeMillis, state.version());
+    static RoundActions of(List<CheckedEvent> events, long judgeMillis, State state, BlockContext block) {
         var actions = new ArrayList<Action>();
         events.forEach(event -> actions.addAll(event.actions()));
         state.prefetchAccounts(signersInSpaces(actions));
-        var rationed = RoundTouches.of(events, touches, last.height() + 1, timeMillis - last.timeMillis());
+        RoundTouches rationed = Rulebook.of(block.committee().roster()).ration(events, judgeMillis, state, block);
         List<Touches.Touch> allowed =
                 state.pages().areAllInMemory() ? List.of() : rationed.allowed(worthFetchingFor(state::standing));
         if (allowed.size() > MANY_TOUCHES) {
             byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
-        BitSet deferred = rationed.deferred();
-        if (state.isSince(Version.THIRD)) {
-            deferLateBallots(events, new LateBallots(state, timeMillis, judgeMillis), deferred);
-        }
-        return new RoundActions(actions, deferred);
-    }
-
-    /** It reads only the polls of ballots that the ration allows. */
-    private static void deferLateBallots(List<CheckedEvent> events, LateBallots late, BitSet deferred) {
-        int place = 0;
-        for (CheckedEvent event : events) {
-            for (Action action : event.actions()) {
-                if (!deferred.get(place) && late.mustWait(action, event.timeMillis())) {
-                    deferred.set(place);
-                }
-                place++;
-            }
-        }
+        return new RoundActions(actions, rationed.deferred());
     }
 
     /** Their roles are about to be read. */
@@ -96,8 +75,7 @@ record RoundActions(List<Action> all, BitSet deferred) {
         var touches = new Touches(
                 state::certifiedAccount,
                 state::certifiedSpace,
-                state.anchor().header().timeMillis(),
-                Version.newest());
+                state.anchor().header().timeMillis());
         Collection<List<Touches.Touch>> wanted = byOwner(toPrefetch(event, touches, state::standing).stream());
         return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
     }

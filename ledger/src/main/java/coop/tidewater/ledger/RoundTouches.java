@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  *
  * @param deferred the places of the actions that must wait
  */
-record RoundTouches(List<Claim> claims, BitSet deferred) {
+public record RoundTouches(List<Claim> claims, BitSet deferred) {
     /** Batches are first rationed among themselves, by their bytes. Or liars could have a million accounts read in a second, for nothing. */
     static RoundTouches of(List<CheckedEvent> events, Touches touches, long height, long sinceLastBlockMillis) {
         List<Claim> batches = claimsOf(events, touches, new BitSet(), RoundTouches::leastOfABatch);

@@ -283,12 +283,6 @@ final class NaiveState implements Records {
         };
     }
 
-    /** No test takes it through an upgrade. */
-    @Override
-    public int version() {
-        return governance.roster().version();
-    }
-
     @Override
     public Governance governance() {
         return governance;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.Charge;
 import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -17,7 +16,6 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Post;
@@ -55,13 +53,7 @@ final class RandomHistory {
         this.random = new Random(seed);
         for (int height = 1; height <= blocks; height++) {
             town.pass(random.nextInt(100));
-            var rules = new LedgerRules(
-                    naive,
-                    town.genesis.discipline(),
-                    Committee.of(town.genesis),
-                    height,
-                    town.nowMillis(),
-                    VersionEnds.NONE);
+            LedgerRules rules = town.rulesOver(naive, height);
             var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
             for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
                 Action action =
@@ -119,8 +111,7 @@ final class RandomHistory {
                         page -> naive.pageList.get((int) page),
                         LedgerRules.memoryFor(action, signer),
                         () -> false,
-                        town.nowMillis(),
-                        naive.version())
+                        town.nowMillis())
                 .obstacle()
                 .ifPresent(over -> passedOver.add(over.quota()));
     }

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.Prices;
-import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Role;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,13 +47,7 @@ class RandomSpacesTest {
             var random = new Random(seed);
             var town = new Town();
             var state = new NaiveState(town.open());
-            var rules = new LedgerRules(
-                    state,
-                    town.genesis.discipline(),
-                    Committee.of(town.genesis),
-                    1,
-                    town.nowMillis(),
-                    VersionEnds.NONE);
+            LedgerRules rules = town.rulesOver(state, 1);
             long foundedBytes = heldBytes(state);
             rules.apply(town.action(4, new Operation.CreateSpace("board", false)));
             PEOPLE.forEach(person -> model.put(person, person == 4 ? Standing.ADMIN : Standing.OUTSIDE));

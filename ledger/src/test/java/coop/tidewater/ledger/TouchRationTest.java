@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
-import coop.tidewater.ledger.rules.VersionEnds;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -20,7 +18,6 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.roster.Committee;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,7 +64,7 @@ class TouchRationTest {
 
     @Test
     void aBatchThatNeedsMoreThanANodesPartHasItsTurnAndARecoveryNeverWaits() {
-        List<Touches.Touch> one = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0, Version.newest())
+        List<Touches.Touch> one = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0)
                 .of(requests(5, 1).getFirst())
                 .subList(0, 1);
         Action other = requests(5, 1).getFirst();
@@ -109,8 +106,7 @@ class TouchRationTest {
                     return Optional.empty();
                 },
                 _ -> Optional.empty(),
-                0,
-                Version.newest());
+                0);
 
         BitSet neverTried = RoundTouches.of(events, touches, 0, 0).deferred();
         assertThat(reads).hasValueLessThan(2 * TouchRation.LEAST_PER_BLOCK);
@@ -137,16 +133,14 @@ class TouchRationTest {
                         3, new Motion.Grant(new Mandate.Monthly(Town.keyOf(3).publicKey(), "Rent", 9, 30, 0))));
         var state = new NaiveState(ledger);
         state.treePages.clear();
-        var rules = new LedgerRules(
-                state, town.genesis.discipline(), Committee.of(town.genesis), 9, town.nowMillis(), VersionEnds.NONE);
+        LedgerRules rules = town.rulesOver(state, 9);
 
         for (Operation ordinary : List.of(
                 new Operation.Transfer(1, 1, "Eggs"),
                 Operation.Publish.unsalted(Town.COMMONS, new byte[1]),
                 new Operation.Vote(3, Motion.HALT))) {
             Action action = town.unsigned(3, tablet.publicKey(), town.nextNumber(3), Action.NO_EXPIRY, ordinary);
-            assertThat(new Touches(state.accounts()::get, state.spaces()::get, town.nowMillis(), Version.newest())
-                            .of(action))
+            assertThat(new Touches(state.accounts()::get, state.spaces()::get, town.nowMillis()).of(action))
                     .isEmpty();
             assertThat(rules.apply(action).map(Outcome::verdict)).contains(Verdict.DONE);
         }
@@ -154,7 +148,7 @@ class TouchRationTest {
 
     @Test
     void aRemovalThatKeepsBansTouchesWhatAnyOtherDoes() {
-        var touches = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0, Version.newest());
+        var touches = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0);
 
         assertThat(Stream.of(false, true)
                         .map(keepsBan ->
@@ -170,7 +164,7 @@ class TouchRationTest {
     void aReplayHasNoPageFetched() {
         Action paid = town.action(1, new Operation.PayRequest(2, 1, "No. 1", 0));
         town.order(ledger, paid);
-        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), Version.newest());
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis());
 
         assertThat(RoundTouches.of(List.of(event(0, List.of(paid))), touches, 2, 0)
                         .allowed(RoundActions.worthFetchingFor(ledger::standing)))
@@ -181,7 +175,7 @@ class TouchRationTest {
 
     @Test
     void norHasARivalForANumberOrAnActionByAnothersKey() {
-        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), Version.newest());
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis());
         List<Action> actions = IntStream.range(0, 20)
                 .mapToObj(each -> town.unsigned(
                         1 + each % 2,
@@ -199,7 +193,7 @@ class TouchRationTest {
     @Test
     @ExpectedToFail(value = "bug-k-88: each event is fetched for by itself", withExceptions = AssertionError.class)
     void norARivalInAnotherEvent() {
-        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), Version.newest());
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis());
         List<Action> first = requests(5, 1);
         Action rival = town.unsigned(
                 5,

@@ -1,6 +1,10 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
@@ -388,5 +392,24 @@ final class Town {
             ledger.roster().seats().forEach(seat -> holds.add(new Hold(seat.id(), period, edition, claim)));
         }
         return holds;
+    }
+
+    /** The live rules by themselves, for a block at the present time. */
+    LedgerRules rulesOver(Records records, long height) {
+        var last = new BlockHeader(
+                height - 1,
+                0,
+                0,
+                0,
+                0,
+                nowMillis(),
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Optional.empty());
+        return new LedgerRules(
+                records, new BlockContext(genesis, Committee.of(genesis), last, nowMillis(), VersionEnds.NONE, false));
     }
 }

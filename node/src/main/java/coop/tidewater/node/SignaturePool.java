@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -336,8 +337,8 @@ final class SignaturePool {
         trusted.removeIf(this::isOver);
     }
 
-    /** Finds the items that are well-signed actions. */
-    void screen(List<Item> items, Consumer<List<Item>> wellSigned) {
+    /** Finds the items that are well-signed actions, of a form that may be carried. */
+    void screen(List<Item> items, Predicate<Action> mayCarry, Consumer<List<Item>> wellSigned) {
         offer(urgent, () -> {
             var readable = new ArrayList<Item>(items.size());
             var actions = new ArrayList<Action>(items.size());
@@ -351,7 +352,7 @@ final class SignaturePool {
             }
             boolean[] verdicts = Action.verifyAll(actions, network, verifier);
             wellSigned.accept(IntStream.range(0, verdicts.length)
-                    .filter(index -> verdicts[index])
+                    .filter(index -> verdicts[index] && mayCarry.test(actions.get(index)))
                     .mapToObj(readable::get)
                     .toList());
         });

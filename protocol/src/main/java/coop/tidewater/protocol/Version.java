@@ -12,8 +12,10 @@ public final class Version {
 
     public static final int SECOND = 2;
 
-    /** It differs from the second only in the ledger's rules. */
+    /** Its rules and the second's are frozen, and run only until a network has voted for a later one. */
     public static final int THIRD = 3;
+
+    public static final int FOURTH = 4;
 
     private Version() {}
 
@@ -24,7 +26,7 @@ public final class Version {
 
     /** Networks are founded in it. A method, so that no other class has the number compiled into it. */
     public static int newest() {
-        return 3;
+        return FOURTH;
     }
 
     /** Whether its blocks are only read and verified, and no longer made or run by a node. */

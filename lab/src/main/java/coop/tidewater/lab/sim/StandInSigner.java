@@ -53,7 +53,10 @@ record StandInSigner(Seat seat) implements Signer {
         BiPredicate<Seat, SignedHeader> hasSigned = (seat, event) ->
                 new StandInSigner(seat).isEventSignedBy(seat, event.header().hash(network), event.signature());
         return (event, committee) -> CheckedEvent.byItem(
-                event, committee, item -> CheckedItem.of(item, committee, StandInSigner::verifies, hasSigned));
+                event,
+                committee,
+                item -> CheckedItem.of(
+                        item, committee, CheckedEvent.readableAnd(StandInSigner::verifies, committee), hasSigned));
     }
 
     static PublicKey keyOf(long account) {

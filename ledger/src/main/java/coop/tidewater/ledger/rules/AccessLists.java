@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Lists an account in the trees of those whom its access names: its guardians or officers, and its landlords. */
-record AccessLists(Trees trees, int version) {
+record AccessLists(Trees trees) {
     void update(long number, Optional<Access> stored, Account changed) {
         Access before = stored.orElseGet(() -> Access.of(changed.key()));
         Access after = changed.extended().orElseGet(() -> Access.of(changed.key()));
@@ -29,10 +29,7 @@ record AccessLists(Trees trees, int version) {
                 rentsIn(before),
                 rentsIn(after),
                 landlord -> trees.of(Sorts.TENANTS, landlord)
-                        .set(
-                                number,
-                                Optional.of(Tenancy.of(changed, landlord, version))
-                                        .filter(rents -> !rents.isEmpty())));
+                        .set(number, Optional.of(Tenancy.of(changed, landlord)).filter(rents -> !rents.isEmpty())));
     }
 
     private static Map<Long, List<Mandate.Monthly>> rentsIn(Access access) {

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.SealedTransfer;
@@ -29,8 +28,7 @@ final class ClaimBook {
     private final Trees trees;
     private final Meter meter;
     private final long timeMillis;
-    private final int version;
-    private final boolean isVersion2;
+
     private final long lastMillisOfVersion2;
 
     ClaimBook(Records records, Trees trees, Meter meter, long timeMillis, VersionEnds ends) {
@@ -39,8 +37,6 @@ final class ClaimBook {
         this.trees = trees;
         this.meter = meter;
         this.timeMillis = timeMillis;
-        this.version = records.version();
-        this.isVersion2 = !records.isSince(Version.THIRD);
     }
 
     boolean mayHaveAny(long creditor) {
@@ -49,14 +45,13 @@ final class ClaimBook {
 
     /** Open or settled. */
     Optional<Claim> find(long creditor, ClaimKey key) {
-        return stored(creditor, key).filter(claim -> isVersion2 || !isForgotten(creditor, key, claim));
+        return stored(creditor, key).filter(claim -> !isForgotten(creditor, key, claim));
     }
 
     /** A refund is remembered as long as its invoice, since only it says how much of that is refunded. */
     private boolean isForgotten(long creditor, ClaimKey key, Claim claim) {
         return claim.hasLapsedAt(timeMillis)
-                && (isVersion2
-                        || key.slot() != ClaimKey.REFUND
+                && (key.slot() != ClaimKey.REFUND
                         || find(key.party(), key.withParty(creditor).withSlot(ClaimKey.INVOICE))
                                 .filter(invoice -> canBeRefundOf(invoice, claim))
                                 .isEmpty());
@@ -70,7 +65,7 @@ final class ClaimBook {
 
     /** For one that is {@linkplain #find found}. Version 2 let a new invoice inherit the refund of a forgotten one with its name. */
     boolean mayBeInherited(Claim refund) {
-        return !isVersion2 && refund.hasLapsedAt(lastMillisOfVersion2);
+        return refund.hasLapsedAt(lastMillisOfVersion2);
     }
 
     /** An invoice holds its name until it is forgotten, and so does its refund. */
@@ -90,7 +85,7 @@ final class ClaimBook {
     }
 
     private boolean hasRefundSlot(ClaimKey invoice) {
-        return !isVersion2 && invoice.party() != ClaimKey.ANYBODY;
+        return invoice.party() != ClaimKey.ANYBODY;
     }
 
     private static ClaimKey refundOf(long seller, ClaimKey invoice) {
@@ -125,8 +120,7 @@ final class ClaimBook {
                         .anyMatch(some -> some.next().isPresent()
                                 || some.entries().stream()
                                         .filter(claim -> claim.getValue().consent() != Claim.Consent.DECLINED)
-                                        .filter(claim ->
-                                                isVersion2 || !isForgotten(creditor, claim.getKey(), claim.getValue()))
+                                        .filter(claim -> !isForgotten(creditor, claim.getKey(), claim.getValue()))
                                         .anyMatch(claim ->
                                                 !marks.contains(claim.getKey().mark())));
     }
@@ -165,7 +159,7 @@ final class ClaimBook {
     /** A month that has bounced stays owed, even if its mandate ends before it is over. */
     void keepBounced(Mandate.Monthly rent, ClaimKey key, Claim month) {
         keepOwed(rent.recipient(), key, month);
-        if (!isVersion2 && find(rent.recipient(), key).isEmpty()) {
+        if (find(rent.recipient(), key).isEmpty()) {
             noteOwedThrough(key.party(), rent, key.month());
         }
     }
@@ -197,7 +191,7 @@ final class ClaimBook {
     }
 
     private List<Map.Entry<ClaimKey, Long>> notesOf(long debtor, Mandate.Monthly rent) {
-        if (isVersion2 || !trees.hasAccount(rent.recipient())) {
+        if (!trees.hasAccount(rent.recipient())) {
             return List.of();
         }
         ClaimKey named = keyOfNote(rent);
@@ -270,7 +264,7 @@ final class ClaimBook {
     }
 
     LongStream monthsOwed(Mandate.Monthly rent, long lastMonth) {
-        return Months.owed(rent.nextMonth(), lastMonth, version);
+        return Months.owed(rent.nextMonth(), lastMonth);
     }
 
     /** Writes down the months that a rent owes through that one, where they have no claim yet, as far as there is room. */

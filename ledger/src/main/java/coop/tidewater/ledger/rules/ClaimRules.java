@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Verdict;
@@ -79,7 +78,7 @@ final class ClaimRules {
 
     /** A vote after the quorum would keep one of the officer's places for ever. */
     private Verdict approve(ActingAccount officer, long treasury, Motion motion, Plan plan) {
-        if (plan.isMade && debts.records().isSince(Version.THIRD)) {
+        if (plan.isMade) {
             return accessRules.voterOf(officer).vote(treasury, motion).verdict() == Verdict.NO_VOTE
                     ? Verdict.NO_VOTE
                     : Verdict.DONE;
@@ -101,8 +100,7 @@ final class ClaimRules {
         if (bill.party() == creditor) {
             return Plan.refused(Verdict.UNFIT_CHANGE);
         }
-        if ((bill.party() != ClaimKey.ANYBODY && isClosed(bill.party()))
-                || (debts.records().isSince(Version.THIRD) && isClosed(creditor))) {
+        if ((bill.party() != ClaimKey.ANYBODY && isClosed(bill.party())) || isClosed(creditor)) {
             return Plan.refused(Verdict.ACCOUNT_CLOSED);
         }
         if (claims.isNameTaken(creditor, bill.key())) {

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Budget;
@@ -147,7 +146,8 @@ final class Council {
             }
             case Change.Replace(Candidate candidate) -> seat(candidate.seat());
             case Change.Remove(int seat) -> unseat(seat);
-            case Change.Upgrade upgrade -> upgradeTo(upgrade.version());
+            case Change.Upgrade upgrade ->
+                governance().roster().upgradedTo(upgrade.version()).ifPresent(this::endEpoch);
             case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
             case Change.SetFrozen(long account, boolean frozen) -> sanctions.setFrozen(account, frozen);
             case Change.SetBudget(int coop, Budget budget) -> meter.setBudget(coop, budget);
@@ -220,8 +220,7 @@ final class Council {
                 .flatMap(records.accounts()::get)
                 .filter(account -> account.key().equals(seat.operatorKey())
                         && account.extended().isEmpty())
-                .filter(account ->
-                        !records.isSince(Version.THIRD) || (!account.isClosed() && account.coop() == seat.id()))
+                .filter(account -> !account.isClosed() && account.coop() == seat.id())
                 .isPresent();
         if (!sameOperator) {
             forgetOperator(seat.id());
@@ -244,21 +243,15 @@ final class Council {
         keep(openProposals().map(proposal -> proposal.withoutApprovalOf(seat)));
     }
 
-    /** A version never goes back. The rest of this block is still run under the old one: that of {@link #epochRoster}. */
-    private void upgradeTo(int version) {
-        if (version > governance().roster().version()) {
-            endEpoch(version, governance().roster().seats());
-        }
-    }
-
     private void setSeats(Stream<Seat> seats) {
-        endEpoch(
-                governance().roster().version(),
-                seats.sorted(Comparator.comparingInt(Seat::id)).toList());
+        endEpoch(governance()
+                .roster()
+                .withSeats(seats.sorted(Comparator.comparingInt(Seat::id)).toList()));
     }
 
-    void endEpoch(int version, List<Seat> seats) {
-        change(governance -> governance.withRoster(new Roster(epochRoster.epoch() + 1, version, seats)));
+    /** The rest of this block still runs in the old epoch, that of {@link #epochRoster}. */
+    void endEpoch(Roster next) {
+        change(governance -> governance.withRoster(next.inEpoch(epochRoster.epoch() + 1)));
     }
 
     private Stream<Seat> seatsOtherThan(int id) {

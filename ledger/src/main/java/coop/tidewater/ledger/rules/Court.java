@@ -48,7 +48,7 @@ final class Court {
     }
 
     Ruling restart() {
-        council.endEpoch(council.epochRoster().version(), council.epochRoster().seats());
+        council.endEpoch(council.epochRoster());
         return Ruling.restart(height);
     }
 

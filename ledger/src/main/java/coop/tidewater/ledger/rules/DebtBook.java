@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
@@ -41,7 +40,6 @@ final class DebtBook {
     private final AccessRules accessRules;
     private final long debtor;
     private final long timeMillis;
-    private final boolean isVersion2;
 
     /** Each of a batch's rows may be held against sixteen names. */
     private final Map<String, String> folded = new HashMap<>();
@@ -80,7 +78,7 @@ final class DebtBook {
         this.claims = opener.claims;
         this.accessRules = opener.accessRules;
         this.timeMillis = opener.timeMillis;
-        this.isVersion2 = !opener.records.isSince(Version.THIRD);
+
         this.debtor = debtor;
         this.access = access;
         this.collected = accounts.get(debtor).orElseThrow().collected();
@@ -121,7 +119,7 @@ final class DebtBook {
             return pay(creditor, row.reference(), row.amount());
         }
         settleWith(creditor);
-        return rentCalled(run, creditor).isPresent() || (!isVersion2 && hasArrears(creditor, run))
+        return rentCalled(run, creditor).isPresent() || hasArrears(creditor, run)
                 ? pay(creditor, run, row.amount())
                 : ofSettledMonths(creditor, run);
     }
@@ -180,9 +178,7 @@ final class DebtBook {
         if (key.isOfRent()) {
             hasSettledAMonth = true;
             hasSettledTooMany |= !collected.hasRoomIn(key.month()) && Months.isOpen(key.month(), timeMillis);
-            collected = isVersion2
-                    ? collected.withInVersion2(claim.name(), creditor, key.month())
-                    : collected.with(claim.name(), creditor, key.month());
+            collected = collected.with(claim.name(), creditor, key.month());
             rentCalled(claim.name(), creditor)
                     .filter(rent -> rent.isDueIn(key.month()))
                     .ifPresent(rent -> {
@@ -199,9 +195,7 @@ final class DebtBook {
 
     /** For a debt that has ended. An officer's approval of paying it would stay, and one day help another to pay it again. */
     private void endApprovalsOf(long creditor, String name) {
-        if (isVersion2) {
-            return;
-        }
+
         for (Access.Vote vote : access.votes()) {
             if (vote.motion() instanceof Motion.Pay pay
                     && pay.recipient() == creditor
@@ -219,8 +213,7 @@ final class DebtBook {
     }
 
     private void passOver(Mandate.Monthly rent, ClaimKey key, Claim owed) {
-        if (isVersion2
-                || owed.amount() == rent.amount()
+        if (owed.amount() == rent.amount()
                 || TwinRents.of(rent, access).noneMatch(twin -> TwinRents.isMonthOf(twin, owed))) {
             noted.put(new Place(rent.recipient(), key), owed);
         } else {
@@ -233,8 +226,7 @@ final class DebtBook {
 
     /** Whether any name, to anybody, could be another spelling of a rent that is settled for this month. */
     boolean hasSettledAnUnknownRent() {
-        return !isVersion2
-                && !collected.marks().isEmpty()
+        return !collected.marks().isEmpty()
                 && Months.openAt(timeMillis).anyMatch(month -> collected.hasUnknownSpelling(month, access));
     }
 
@@ -242,8 +234,7 @@ final class DebtBook {
     boolean mayHaveNameBesides(long creditor, List<Long> marks) {
         return access.monthlies()
                         .anyMatch(rent -> rent.recipient() == creditor && !marks.contains(ClaimKey.markOf(rent.name())))
-                || (!isVersion2
-                        && !collected.marks().isEmpty()
+                || (!collected.marks().isEmpty()
                         && Months.openAt(timeMillis)
                                 .anyMatch(month -> collected.explainedBy(access).hasBesides(creditor, month, marks)))
                 || claims.mayHaveBesides(creditor, debtor, marks);
@@ -285,15 +276,13 @@ final class DebtBook {
 
     /** Before any of their claims is read. This book's access has the motion already. */
     private void settleWith(long creditor) {
-        if (!isVersion2) {
-            accessRules.settleRents(debtor, creditor);
-        }
+        accessRules.settleRents(debtor, creditor);
     }
 
     /** The long name that a {@link ClaimReference} stands for. Were it any name, one invoice could be called so that it pays another. */
     private String nameFor(long creditor, String reference) {
         settleWith(creditor);
-        OptionalLong mark = isVersion2 ? OptionalLong.empty() : ClaimReference.markIn(reference);
+        OptionalLong mark = ClaimReference.markIn(reference);
         if (mark.isEmpty()) {
             return reference;
         }
@@ -346,21 +335,14 @@ final class DebtBook {
                     ? ofEndedClaims(creditor, ClaimKey.of(debtor, name, 0), ofMonths)
                     : ofMonths;
         }
-        if (isVersion2) {
-            long last = rent.get().nextMonth() - 1;
-            return Months.isOpen(last, timeMillis) && collected.mayHaveInVersion2(rent.get(), last, access)
-                    ? Verdict.ALREADY_PAID
-                    : Verdict.NO_SUCH_CLAIM;
-        }
+
         // It has yet to begin. The payment may be meant for its first month, or for one before.
         return ofMonths == Verdict.NO_SUCH_CLAIM ? Verdict.NOT_DUE : ofMonths;
     }
 
     /** A month stays settled when its mandate ends. While two are open and only the earlier is, a payment may be meant for either. */
     private Verdict ofSettledMonths(long creditor, String name) {
-        if (isVersion2
-                || collected.marks().isEmpty()
-                || !collected.mayHaveAny(creditor, Months.earliestAt(timeMillis))) {
+        if (collected.marks().isEmpty() || !collected.mayHaveAny(creditor, Months.earliestAt(timeMillis))) {
             return Verdict.NO_SUCH_CLAIM;
         }
         LongPredicate isSettled = month -> collected.of(name, creditor, month, access) == Collected.Known.SETTLED;

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
@@ -44,8 +43,7 @@ record ElectionRules(
         }
         Verdict verdict = bylaws.map(given -> check(officer, treasury, given)).orElse(Verdict.DONE);
         // A vote for what holds already would stay, and let fewer than a quorum bring that back.
-        boolean holds = records.isSince(Version.THIRD)
-                && constitutionOf(treasury).flatMap(Constitution::bylaws).equals(bylaws);
+        boolean holds = constitutionOf(treasury).flatMap(Constitution::bylaws).equals(bylaws);
         if (verdict == Verdict.DONE && !holds) {
             verdict = approve(officer, treasury, bylaws);
         }
@@ -58,7 +56,7 @@ record ElectionRules(
     /** Once bylaws are carried, the votes for any others end. */
     private Verdict approve(ActingAccount officer, long treasury, Optional<Bylaws> bylaws) {
         Verdict verdict = accessRules.approve(officer, treasury, new Motion.OfBylaws(bylaws));
-        if (verdict == Verdict.DONE && records.isSince(Version.THIRD)) {
+        if (verdict == Verdict.DONE) {
             Access access = electorate.accessOf(treasury);
             accessRules.storePrepaid(
                     treasury,
@@ -76,7 +74,7 @@ record ElectionRules(
                 .flatMap(Poll::election)
                 .map(contest -> contest.slate().treasury());
         Verdict verdict = polls.clear(signer, space, number);
-        if (verdict == Verdict.DONE && treasury.isPresent() && records.isSince(Version.THIRD)) {
+        if (verdict == Verdict.DONE && treasury.isPresent()) {
             constitutionOf(treasury.get())
                     .filter(kept -> kept.bylaws().isEmpty())
                     .ifPresent(ended -> write(treasury.get(), ended));
@@ -155,10 +153,8 @@ record ElectionRules(
         }
         accessRules.storePrepaid(
                 treasury,
-                electorate.accessOf(treasury).underElected(asked.slate().board(), records.version()));
-        long term = records.isSince(Version.THIRD)
-                ? Constitution.termOf(asked.space(), asked.poll())
-                : constitution.term() + 1;
+                electorate.accessOf(treasury).underElected(asked.slate().board()));
+        long term = Constitution.termOf(asked.space(), asked.poll());
         write(treasury, constitution.seatingUnder(contest.bylaws(), term));
         return Verdict.DONE;
     }

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -12,7 +11,7 @@ import java.util.Optional;
  * A rent that ends or is held leaves a claim for each unpaid month that was over by then. Without room for them, one that ends leaves one
  * claim for all. One that is held notes its last month, which its mandate's room covers, and leaves its claims when it ends.
  */
-record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
+record EndedRents(Trees trees, ClaimBook claims, long timeMillis) {
     private record Stopped(Mandate.Monthly rent, long lastMonth) {}
 
     void accrue(long payer, Access stored, Access changed) {
@@ -20,12 +19,11 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
         stored.monthlies()
                 .filter(rent -> endsBesideATwin(rent, stored, changed))
                 .forEach(rent -> claims.setApart(payer, rent));
-        boolean lacksRoom = version >= Version.THIRD
-                && !claims.hasRoom(
-                        payer,
-                        all.stream()
-                                .mapToLong(each -> claims.bytesToAccrue(payer, each.rent, each.lastMonth))
-                                .sum());
+        boolean lacksRoom = !claims.hasRoom(
+                payer,
+                all.stream()
+                        .mapToLong(each -> claims.bytesToAccrue(payer, each.rent, each.lastMonth))
+                        .sum());
         for (Stopped each : all) {
             if (hasTwin(each.rent, stored) && goesOn(each.rent.onHold(), changed)) {
                 claims.noteTwinOwedThrough(payer, each.rent, each.lastMonth);
@@ -99,7 +97,7 @@ record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
     }
 
     private boolean hasTwin(Mandate.Monthly rent, Access access) {
-        return version >= Version.THIRD && TwinRents.of(rent, access).findAny().isPresent();
+        return TwinRents.of(rent, access).findAny().isPresent();
     }
 
     private static boolean hasEnded(Mandate.Monthly rent, Access access) {

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -42,13 +41,11 @@ public final class LostNumbers {
         this.trees = trees;
         this.height = height;
         this.timeMillis = timeMillis;
-        this.areUnread = records.isSince(Version.THIRD) && committee.branch().number() > 0;
+        this.areUnread = committee.branch().number() > 0;
     }
 
     void restart() {
-        if (!records.isSince(Version.THIRD)) {
-            return;
-        }
+
         Records.Array<Account> accounts = records.accounts();
         int coop = accounts.get(0).orElseThrow().coop();
         for (int left = ACCOUNTS; left > 0; left--) {

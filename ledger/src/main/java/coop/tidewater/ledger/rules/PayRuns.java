@@ -23,7 +23,7 @@ final class PayRuns {
 
     PayRuns(Records records, Trees trees, Meter meter, long timeMillis) {
         this.records = records;
-        this.pace = new PaymentPace(records.governance().paymentsBusyUntilMicros(), timeMillis, records.version());
+        this.pace = new PaymentPace(records.governance().paymentsBusyUntilMicros(), timeMillis);
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;

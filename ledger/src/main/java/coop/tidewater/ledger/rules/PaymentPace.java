@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.RunId;
 
 /**
@@ -21,12 +20,12 @@ public final class PaymentPace {
     private static final int KEPT_ROWS = 101 * RunId.BATCH_ROWS;
 
     private final BlockRoom room;
-    private final int keptRows;
+
     private long busyUntilMicros;
 
     /** @param busyUntilMicros as the block before left it */
-    public PaymentPace(long busyUntilMicros, long timeMillis, int version) {
-        this.keptRows = version >= Version.THIRD ? KEPT_ROWS : 0;
+    public PaymentPace(long busyUntilMicros, long timeMillis) {
+
         long nowMicros = 1000 * Math.min(timeMillis, Long.MAX_VALUE / 2000);
         this.busyUntilMicros = Math.max(busyUntilMicros, nowMicros);
         this.room = new BlockRoom((int) ((BURST_MICROS - (this.busyUntilMicros - nowMicros)) / PAYMENT_MICROS));
@@ -34,7 +33,7 @@ public final class PaymentPace {
 
     public boolean hasRoomFor(int payments, int coop) {
         return payments == 0
-                || (room.fits(payments, coop) && (room.usedBy(coop) == 0 || room.left() - payments >= keptRows));
+                || (room.fits(payments, coop) && (room.usedBy(coop) == 0 || room.left() - payments >= KEPT_ROWS));
     }
 
     public void spend(int payments, int coop) {

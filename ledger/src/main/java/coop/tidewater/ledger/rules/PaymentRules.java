@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -35,7 +34,6 @@ final class PaymentRules {
     private final DebtBook.Opener debts;
     private final AccessRules accessRules;
     private final long timeMillis;
-    private final boolean isVersion2;
 
     /** The latest date of a request that can have been paid under version 1, or -1. */
     private final long lastSecondOfVersion1;
@@ -55,7 +53,6 @@ final class PaymentRules {
         this.requests = requests;
         this.accessRules = debts.accessRules();
         this.timeMillis = timeMillis;
-        this.isVersion2 = !records.isSince(Version.THIRD);
     }
 
     Verdict transfer(ActingAccount payer, Operation.Transfer transfer) {
@@ -99,7 +96,7 @@ final class PaymentRules {
         if (code == null) {
             return once(
                     payer.number(),
-                    isVersion2 ? request : request.asAsked(),
+                    request.asAsked(),
                     () -> isInDoubt(payer.number(), request)
                             ? Verdict.CANNOT_TELL
                             : transfer(payer, request.transfer()));
@@ -114,7 +111,7 @@ final class PaymentRules {
 
     /** Version 1 paid requests by transfers, which left no marks. */
     private boolean isInDoubt(long payer, Operation.PayRequest request) {
-        return (!isVersion2 && request.madeSecond() <= lastSecondOfVersion1)
+        return request.madeSecond() <= lastSecondOfVersion1
                 || (hasName(request) && requests.mayHaveDropped(payer, request));
     }
 
@@ -153,7 +150,7 @@ final class PaymentRules {
 
     /** "No. 7 (checked)" is a payment of "No. 7". */
     private Verdict onceUnderEitherName(long payer, Operation.PayRequest request, Supplier<Verdict> pay) {
-        if (isVersion2 || !PaymentName.isChecked(request.reference())) {
+        if (!PaymentName.isChecked(request.reference())) {
             return once(payer, request, pay);
         }
         String name = PaymentName.withoutChecked(request.reference());
@@ -167,7 +164,7 @@ final class PaymentRules {
             // The mark may be that of an earlier month or part, or of a forgotten invoice.
             boolean mayBeAnother = request.madeSecond() == 0
                     || request.madeSecond() != mark.get().madeSecond();
-            return !isVersion2 && mayBeAnother && debts.of(payer).awaits(request.transfer())
+            return mayBeAnother && debts.of(payer).awaits(request.transfer())
                     ? Verdict.CANNOT_TELL
                     : Verdict.ALREADY_PAID;
         }
@@ -219,7 +216,7 @@ final class PaymentRules {
         }
         Verdict verdict = payIfCarried(asked, consent.access(), true);
         if (verdict == Verdict.DONE) {
-            requests.note(asked.treasury(), isVersion2 ? dated : asRequest(dated.transfer()), false);
+            requests.note(asked.treasury(), asRequest(dated.transfer()), false);
         }
         return verdict;
     }
@@ -260,7 +257,7 @@ final class PaymentRules {
 
     /** "No. 7 (checked)" pays what is owed as "No. 7". A claim with that very name catches only a payment that says it is for a claim. */
     private Operation.Transfer asMeant(Operation.Transfer payment, DebtBook book, boolean isOnlyForAClaim) {
-        if (isVersion2 || !PaymentName.isChecked(payment.reference()) || (isOnlyForAClaim && book.awaits(payment))) {
+        if (!PaymentName.isChecked(payment.reference()) || (isOnlyForAClaim && book.awaits(payment))) {
             return payment;
         }
         var plain = new Operation.Transfer(
@@ -288,7 +285,7 @@ final class PaymentRules {
             if (ofRow == Verdict.DONE) {
                 payable.add(row);
             } else {
-                skipped.put(place, isVersion2 ? Verdict.ALREADY_PAID : ofRow);
+                skipped.put(place, ofRow);
             }
         }
         Verdict verdict = book.hasRoom() ? runs.pay(payer, batch, payable) : Verdict.OVER_BUDGET;
@@ -314,7 +311,7 @@ final class PaymentRules {
                 && requests.find(payer, asRequest(row))
                         .filter(paid -> !paid.byRow())
                         .isPresent();
-        Verdict verdict = isMarked && isVersion2 ? Verdict.NO_SUCH_CLAIM : book.payRow(row, run);
+        Verdict verdict = book.payRow(row, run);
         if (verdict != Verdict.NO_SUCH_CLAIM) {
             return verdict;
         }
@@ -376,7 +373,7 @@ final class PaymentRules {
         Verdict verdict = move(wanted.payer(), mandate.recipient(), owed.left(), book);
         if (verdict == Verdict.INSUFFICIENT_FUNDS && signer.number() != wanted.payer()) {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
-            accounts.change(wanted.payer(), same -> isVersion2 ? payer.get() : same);
+            accounts.change(wanted.payer(), same -> same);
             debts.claims().keepBounced(mandate, key, owed);
             return Verdict.PAYER_SHORT;
         }

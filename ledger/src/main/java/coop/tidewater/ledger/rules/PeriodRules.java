@@ -1,7 +1,6 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.ledger.shards.StripeLayout;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
@@ -278,9 +277,7 @@ final class PeriodRules {
         long ageMillis = timeMillis - edition.timeMillis();
         boolean isOutdated = edition.epoch() != roster().epoch()
                 || (needsWholeCopies(period) && !edition.lateErasures().isEmpty())
-                || (records.isSince(Version.THIRD)
-                        && edition.keepsPlacement()
-                        && hasTooFewPlaces(period.seal().orElseThrow()));
+                || (edition.keepsPlacement() && hasTooFewPlaces(period.seal().orElseThrow()));
         boolean isOverdue = ageMillis > MAX_WAIT_MILLIS + 4 * blocks * WAIT_MILLIS_PER_BLOCK;
         // One that holds up the release keeps its turn.
         boolean mayWait = period.seal().isPresent()
@@ -315,7 +312,7 @@ final class PeriodRules {
         long first = previousMillis / REVIEW_STEP_MILLIS * perStep;
         long end = Math.min(timeMillis / REVIEW_STEP_MILLIS * perStep, first + Math.min(turn, MAX_LOOKED_AT_PER_BLOCK));
         // The blocks' time stands still after most clocks have been ahead. The heights then take the periods in turn.
-        if (timeMillis == previousMillis && turn > 0 && records.isSince(Version.THIRD)) {
+        if (timeMillis == previousMillis && turn > 0) {
             first = height * perStep;
             end = first + perStep;
         }

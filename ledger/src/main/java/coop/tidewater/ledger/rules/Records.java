@@ -50,13 +50,6 @@ public interface Records {
 
     Array<Erasures> erasures();
 
-    /** Of the protocol under which the open block was ordered. An upgrade that it enacts starts after it. */
-    int version();
-
-    default boolean isSince(int version) {
-        return version() >= version;
-    }
-
     Governance governance();
 
     void setGovernance(Governance changed);

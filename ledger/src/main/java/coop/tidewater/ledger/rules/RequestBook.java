@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.state.Account;
@@ -20,7 +19,6 @@ final class RequestBook {
     private final Trees trees;
     private final Meter meter;
     private final long day;
-    private final boolean keepsRequests;
 
     /** A row's mark goes first, since forgetting it puts no other row in doubt. */
     private final Comparator<PaidRequests.Entry> forgetting;
@@ -30,8 +28,8 @@ final class RequestBook {
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
-        this.keepsRequests = records.isSince(Version.THIRD);
-        this.forgetting = Comparator.<PaidRequests.Entry, Boolean>comparing(entry -> keepsRequests && !entry.byRow())
+
+        this.forgetting = Comparator.<PaidRequests.Entry, Boolean>comparing(entry -> !entry.byRow())
                 .thenComparingLong(PaidRequests.Entry::madeSecond);
     }
 
@@ -43,9 +41,8 @@ final class RequestBook {
         return trees.of(Sorts.REQUESTS_SUMMARY, payer).get(true).orElse(PaidRequests.NONE);
     }
 
-    /** Version 2's rules know of none. */
     DroppedRequests droppedBy(long payer, boolean byRow) {
-        return !keepsRequests || summaryOf(payer).completeFromSecond() == 0
+        return summaryOf(payer).completeFromSecond() == 0
                 ? DroppedRequests.NONE
                 : trees.of(Sorts.DROPPED_REQUESTS, payer).get(byRow).orElse(DroppedRequests.OF_VERSION_2);
     }
@@ -71,9 +68,7 @@ final class RequestBook {
             Map.Entry<Long, PaidRequests.Entry> forgotten = forgetOneNear(mark, paid);
             after = new PaidRequests(
                     Math.max(before.completeFromSecond(), forgotten.getValue().madeSecond() + 1), before.count());
-            if (keepsRequests) {
-                noteDropped(payer, forgotten);
-            }
+            noteDropped(payer, forgotten);
         }
         trees.of(Sorts.REQUESTS_SUMMARY, payer).put(true, after);
         meter.holdForCoop(account.coop(), Prices.of(after) - Prices.of(before));

@@ -12,7 +12,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Where a role is written, by the rules, at a founding and in the conversion alike.
+ * Where a role is written, by the rules and at a founding alike.
  *
  * @param giver is remembered only for an invitation
  */

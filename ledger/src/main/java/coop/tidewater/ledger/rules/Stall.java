@@ -1,21 +1,20 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.state.Account;
 import java.time.Duration;
 
 /** Nobody can object while no block is made, so that time counts for no delay. */
-public final class Stall {
+final class Stall {
     /** Far longer than the pass over all accounts takes, so that one stall cannot bring about the next. */
     private static final long LONGEST_GAP_MILLIS = Duration.ofMinutes(10).toMillis();
 
     private Stall() {}
 
     /** Comes before a block's actions, and says whether it has changed any account. */
-    public static boolean putOffDelays(Records records, long lastMillis, long timeMillis) {
+    static boolean putOffDelays(Records records, long lastMillis, long timeMillis) {
         long gapMillis = timeMillis - lastMillis;
-        if (gapMillis <= LONGEST_GAP_MILLIS || !records.isSince(Version.THIRD)) {
+        if (gapMillis <= LONGEST_GAP_MILLIS) {
             return false;
         }
         Records.Array<Account> accounts = records.accounts();

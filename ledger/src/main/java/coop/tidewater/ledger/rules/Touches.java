@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -41,8 +40,7 @@ import java.util.stream.Stream;
  * The places in trees that an action may read or write. They follow from its bytes and from records in memory, so they can be counted
  * against the {@link TouchRation} and fetched before it is applied. An ordinary payment or post has none, and nor has a halt.
  */
-public record Touches(
-        LongFunction<Optional<Account>> accounts, LongFunction<Optional<Space>> spaces, long timeMillis, int version) {
+public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Optional<Space>> spaces, long timeMillis) {
     /**
      * @param key is worked out only to fetch it, since counting must cost little
      * @param following how many of the entries from there on may be read too
@@ -92,7 +90,7 @@ public record Touches(
             case Operation.Invite(long space, long guest) -> ofMember(signer, guest, space, Sorts.LISTINGS);
             case Operation.SetRole set -> ofMember(signer, set.member(), set.space(), Sorts.MODERATORS);
             case Operation.Expel expel ->
-                ofMember(signer, expel.memberUnder(version), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
+                ofMember(signer, expel.member(), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
             case Operation.SeatBoard seating ->
                 all(
                         PollTouches.of(signer, seating).stream(),
@@ -166,7 +164,7 @@ public record Touches(
     }
 
     private Stream<Touch> ofChecked(long treasury, Operation.PayRequest request) {
-        if (version < Version.THIRD || !PaymentName.isChecked(request.reference())) {
+        if (!PaymentName.isChecked(request.reference())) {
             return Stream.empty();
         }
         String plain = PaymentName.withoutChecked(request.reference());

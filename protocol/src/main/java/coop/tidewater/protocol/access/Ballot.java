@@ -4,23 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Counts the votes on one account's access (see package-info.java). It knows nothing of other records. */
 final class Ballot {
     /** As if every key that is still held gave its support. */
-    static final Ballot WITHOUT_DOUBT = new Ballot(_ -> true, _ -> true);
+    static final Ballot WITHOUT_DOUBT = new Ballot(_ -> true);
 
     private final Predicate<Access.Vote> counts;
-    private final Predicate<Board.Trustee> serves;
 
     /**
      * @param counts false if the vote's key is about to be removed. It may be a thief's, so the vote helps no motion to lead. It
      *     still locks and opposes, since it may as well be the thief who wants it removed
-     * @param serves false for one who is among the voters only while they have a vote
      */
-    Ballot(Predicate<Access.Vote> counts, Predicate<Board.Trustee> serves) {
-        this.serves = serves;
+    Ballot(Predicate<Access.Vote> counts) {
+
         this.counts = counts;
     }
 
@@ -96,8 +93,7 @@ final class Ballot {
         List<Motion> motions = voted.votes().stream().map(Access.Vote::motion).toList();
         return before.pausedMotion()
                 .filter(motions::contains)
-                .filter(motion ->
-                        new Ballot(_ -> true, serves).leads(voted, motion) && hasSameHeir(before, voted, motion))
+                .filter(motion -> WITHOUT_DOUBT.leads(voted, motion) && hasSameHeir(before, voted, motion))
                 .map(motion -> new Access.Pause(
                         motions.indexOf(motion), before.pause().orElseThrow().leftMillis()));
     }
@@ -116,12 +112,7 @@ final class Ballot {
             return isOwners(access, motion) || support >= board.quorum();
         }
         boolean ownerVotes = access.votes().stream().anyMatch(vote -> !access.isTrustee(vote.voter()));
-        long trustees = IntStream.range(0, board.trustees().size())
-                .map(place -> access.keys().size() + place)
-                .filter(voter -> serves.test(access.trustee(voter))
-                        || !access.motionsOf(voter).isEmpty())
-                .count();
-        long voters = trustees + (ownerVotes ? 1 : 0);
+        long voters = board.trustees().size() + (ownerVotes ? 1 : 0);
         return support > opposition && support >= board.quorum() && 2 * support > voters;
     }
 

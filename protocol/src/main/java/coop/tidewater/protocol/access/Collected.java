@@ -144,40 +144,6 @@ public record Collected(long month, List<Long> marks) {
                                 .toList());
     }
 
-    /** Version 1's guess. */
-    boolean mayHaveInVersion1(Mandate.Monthly payment, long asked) {
-        return asked == month && coversInVersion2(speltMarkOf(payment.name(), payment.recipient()));
-    }
-
-    /** Version 2's guess. It may take a payment for made that was not, but never the reverse. */
-    public boolean mayHaveInVersion2(Mandate.Monthly payment, long asked, Access payer) {
-        if (asked != month) {
-            return asked < month;
-        }
-        long folded = foldedMarkOf(payment.name(), payment.recipient());
-        return coversInVersion2(folded)
-                || marks.stream()
-                        .anyMatch(mark -> mark < FOLDED
-                                && payer.monthlies()
-                                        .noneMatch(other -> mark == speltMarkOf(other.name(), other.recipient())
-                                                && foldedMarkOf(other.name(), other.recipient()) != folded));
-    }
-
-    /** Version 2 keeps only one month, in which a full list stands for all. */
-    public Collected withInVersion2(String name, long recipient, long settled) {
-        long mark = foldedMarkOf(name, recipient);
-        if (settled < month || (settled == month && coversInVersion2(mark))) {
-            return this;
-        }
-        return new Collected(
-                settled,
-                Stream.concat(marksOf(settled).stream(), Stream.of(mark)).toList());
-    }
-
-    private boolean coversInVersion2(long mark) {
-        return marks.size() == Access.MAX_MANDATES || marks.contains(mark);
-    }
-
     private List<Long> marksOf(long asked) {
         return marks.stream()
                 .filter(mark -> asked == ((mark & EARLIER) == 0 ? month : month - 1))

@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
 import java.util.List;
@@ -9,23 +8,11 @@ import java.util.function.LongFunction;
 
 /**
  * What votes and delays are worth at one block time, given the keys that the voters' own accounts have then. It changes nothing.
- *
- * @param version of the protocol
  */
-public record Electorate(LongFunction<Optional<Account>> accounts, long timeMillis, int version) {
+public record Electorate(LongFunction<Optional<Account>> accounts, long timeMillis) {
     /** Of an account that exists. */
     public Access accessOf(long account) {
         return accounts.apply(account).orElseThrow().accessAt(timeMillis);
-    }
-
-    /** Only a forecast can be. */
-    boolean isInVersion1() {
-        return version == Version.FIRST;
-    }
-
-    /** Under version 1, another spelling is another motion. */
-    Motion asMoved(Access ward, Motion asked) {
-        return isInVersion1() ? asked : ward.asMoved(asked);
     }
 
     public boolean holdsKey(Board.Trustee trustee) {
@@ -33,14 +20,9 @@ public record Electorate(LongFunction<Optional<Account>> accounts, long timeMill
                 && accessOf(trustee.account()).keys().contains(trustee.key());
     }
 
-    /** Under version 1, an office ends with the key that was named. */
-    boolean serves(Board.Trustee trustee) {
-        return version > Version.FIRST || holdsKey(trustee);
-    }
-
     public boolean isFirstKey(Board.Trustee trustee) {
         return holdsKey(trustee)
-                && (version < Version.THIRD || !trustee.key().equals(PublicKey.nobodys()))
+                && !trustee.key().equals(PublicKey.nobodys())
                 && accessOf(trustee.account()).keys().getFirst().equals(trustee.key());
     }
 
@@ -97,7 +79,7 @@ public record Electorate(LongFunction<Optional<Account>> accounts, long timeMill
     }
 
     private Ballot ballotOf(Access ward) {
-        return new Ballot(vote -> !ward.isTrustee(vote.voter()) || isKept(ward.casterOf(vote)), this::serves);
+        return new Ballot(vote -> !ward.isTrustee(vote.voter()) || isKept(ward.casterOf(vote)));
     }
 
     private boolean isKept(Board.Trustee caster) {

@@ -32,10 +32,10 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
         NEEDS_VOTES
     }
 
-    /** @param given has the signer's account, the one that is to change, its trustees' and those of any that it is to get */
-    public static Forecast of(Electorate given, long signer, PublicKey key, Operation.OfAccess change) {
+    /** @param electorate has the signer's account, the one that is to change, its trustees' and those of any that it is to get */
+    public static Forecast of(Electorate electorate, long signer, PublicKey key, Operation.OfAccess change) {
         long ward = change.ward(signer);
-        Electorate electorate = given.isInVersion1() ? Version1Access.forVotesOn(ward, given) : given;
+
         if (electorate.accounts().apply(ward).isEmpty()) {
             return refused(Verdict.NO_SUCH_ACCOUNT, Access.of(key));
         }
@@ -43,37 +43,22 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
         if (electorate
                 .accounts()
                 .apply(signer)
-                .filter(own -> Standing.ofKey(signer, own, key, change, electorate.timeMillis(), electorate.version())
-                        == Standing.OPEN)
+                .filter(own -> Standing.ofKey(signer, own, key, change, electorate.timeMillis()) == Standing.OPEN)
                 .isEmpty()) {
             return refused(Verdict.NO_VOTE, before);
         }
         var voter = new Voter(electorate, signer, key);
-        Forecast forecast = switch (change) {
+        return switch (change) {
             case Operation.AddKey(NewKey added) -> immediate(before, voter.addKey(added.key()));
             case Operation.RotateKey(NewKey next) -> immediate(before, voter.rotateKey(next.key()));
             case Operation.Vote vote -> ofVote(voter, ward, vote.motion());
             case Operation.Recover recover -> ofVote(voter, ward, recover.motion());
         };
-        return electorate.isInVersion1() ? forecast.inVersion1(change) : forecast;
-    }
-
-    /** There, only a halt locks a treasury. */
-    private Forecast inVersion1(Operation.OfAccess change) {
-        Access left = switch (change) {
-            case Operation.Vote vote
-            when verdict == Verdict.DONE -> Version1Access.carrying(before, vote.motion(), finished);
-            case Operation.Recover asked
-            when verdict == Verdict.DONE -> Version1Access.carrying(before, asked.motion(), finished);
-            default -> Version1Access.withoutMandatesOfOtherKeys(finished);
-        };
-        boolean isLocked = next.board().areOfficers() ? next.hasVoteFor(Motion.HALT) : locked;
-        return new Forecast(verdict, when, before, when == When.AT_ONCE ? left : next, left, isLocked);
     }
 
     private static Forecast ofVote(Voter voter, long ward, Motion asked) {
         Access before = voter.electorate().accessOf(ward);
-        Motion motion = voter.electorate().asMoved(before, asked);
+        Motion motion = before.asMoved(asked);
         Voter.Result result = voter.vote(ward, asked);
         Access next = result.access();
         if (result.verdict() != Verdict.DONE || motion instanceof Motion.Halt || !next.hasVoteFor(motion)) {

@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.Version;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.time.ZoneId;
@@ -21,8 +20,6 @@ public final class Months {
     /** A century. No rent owes a month from before it was granted, so this only bounds the work of an action under an absurd clock. */
     public static final int MAX_UNTOUCHED = 1_200;
 
-    private static final int MAX_UNTOUCHED_IN_VERSION_2 = 120;
-
     private Months() {}
 
     public static long at(long timeMillis, ZoneId zone) {
@@ -42,10 +39,10 @@ public final class Months {
         return at(timeMillis, FURTHEST_EAST);
     }
 
-    /** Those that a rent owes from its next month through that one, under that version of the protocol. */
-    public static LongStream owed(long nextMonth, long lastMonth, int version) {
-        int most = version < Version.THIRD ? MAX_UNTOUCHED_IN_VERSION_2 : MAX_UNTOUCHED;
-        return LongStream.rangeClosed(Math.max(nextMonth, lastMonth + 1 - most), lastMonth);
+    /** Those that a rent owes from its next month through that one. */
+    public static LongStream owed(long nextMonth, long lastMonth) {
+
+        return LongStream.rangeClosed(Math.max(nextMonth, lastMonth + 1 - MAX_UNTOUCHED), lastMonth);
     }
 
     public static boolean isOpen(long month, long timeMillis) {

@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -34,11 +33,6 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
 
     /** Those that this account pays to that one. */
     public static List<Tenancy> of(Account payer, long recipient) {
-        return of(payer, recipient, Version.newest());
-    }
-
-    /** As that version of the protocol writes them. */
-    public static List<Tenancy> of(Account payer, long recipient, int version) {
         return payer.extended().stream()
                 .flatMap(access -> access.monthlies()
                         .filter(rent -> rent.recipient() == recipient)
@@ -47,15 +41,13 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
                                 rent.amount(),
                                 rent.nextMonth(),
                                 rent.held(),
-                                rent.nextMonth() > 0 && hasBegun(rent, payer.collected(), access, version))))
+                                rent.nextMonth() > 0 && hasBegun(rent, payer.collected(), access))))
                 .toList();
     }
 
-    private static boolean hasBegun(Mandate.Monthly rent, Collected collected, Access payer, int version) {
+    private static boolean hasBegun(Mandate.Monthly rent, Collected collected, Access payer) {
         long last = rent.nextMonth() - 1;
-        if (version < Version.THIRD) {
-            return collected.mayHaveInVersion2(rent, last, payer);
-        }
+
         Collected.Known known = collected.of(rent.name(), rent.recipient(), last, payer);
         return known == Collected.Known.SETTLED || (known == Collected.Known.UNKNOWN && last < collected.month());
     }

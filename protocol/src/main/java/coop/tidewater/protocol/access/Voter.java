@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.util.Collections;
@@ -45,7 +44,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
     /** On an account that exists. */
     public Result vote(long ward, Motion asked) {
         Access access = electorate.accessOf(ward);
-        Motion motion = electorate.asMoved(access, asked);
+        Motion motion = access.asMoved(asked);
         OptionalInt voter = access.voter(ward, signer, key);
         if (voter.isEmpty() || !hasSay(access, voter.getAsInt(), motion)) {
             return new Result(Verdict.NO_VOTE, access);
@@ -58,7 +57,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         Optional<PublicKey> laterKey = Optional.of(key)
                 .filter(_ -> access.isTrustee(place)
                         ? !access.trustee(place).key().equals(key)
-                        : !electorate.isInVersion1() && access.isRemovalByOwner(place, motion));
+                        : access.isRemovalByOwner(place, motion));
         Access voted = electorate.cast(access, new Access.Vote(place, motion, laterKey));
         return backsTooMany(voted.motionsOf(place))
                 ? new Result(Verdict.UNFIT_CHANGE, access)
@@ -73,29 +72,16 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         if (!isOfficer && Motion.isOfMandate(motion)) {
             return false;
         }
-        if (!electorate.serves(ward.trustee(voter)) && !isOpenToFormerTrustees(ward, motion)) {
-            return false;
-        }
+
         // A locked account's key may be a thief's. As an officer it may only free two accounts that lock each other.
         Access own = electorate.accessOf(signer);
-        return (own.votingKey(ward.trustee(voter).key()).equals(key) || !electorate.serves(ward.trustee(voter)))
+        return own.votingKey(ward.trustee(voter).key()).equals(key)
                 && (!own.isLocked() || !isOfficer || removesALocker(ward, motion));
-    }
-
-    /** They may withdraw, and help to replace a board that has no quorum left. */
-    private boolean isOpenToFormerTrustees(Access ward, Motion motion) {
-        Board board = ward.board();
-        boolean isOwners = ward.votes().stream()
-                .anyMatch(vote -> !ward.isTrustee(vote.voter()) && vote.motion().equals(motion));
-        return motion instanceof Motion.Withdraw
-                || (motion instanceof Motion.Appoint
-                        && (board.areOfficers() || isOwners)
-                        && board.trustees().stream().filter(electorate::serves).count() < board.quorum());
     }
 
     private boolean removesALocker(Access treasury, Motion motion) {
         return treasury.votes().stream()
-                .anyMatch(vote -> (electorate.isInVersion1() ? vote.motion().equals(Motion.HALT) : treasury.locks(vote))
+                .anyMatch(vote -> treasury.locks(vote)
                         && motion.equals(
                                 new Motion.Revoke(treasury.trustee(vote.voter()).key())));
     }
@@ -105,8 +91,8 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
         if (access.board().areOfficers()) {
             boolean holds = motion instanceof Motion.KeepOnly(PublicKey kept)
                     ? access.keys().equals(List.of(kept))
-                    : electorate.version() >= Version.THIRD && motion.equals(new Motion.Appoint(access.board()));
-            return holds && !access.isLocked() && !electorate.isInVersion1();
+                    : motion.equals(new Motion.Appoint(access.board()));
+            return holds && !access.isLocked();
         }
         return (motion instanceof Motion.KeepOnly || motion instanceof Motion.Appoint)
                 && !access.isAlone()
@@ -121,9 +107,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
     }
 
     private Verdict check(long ward, Access access, Motion motion) {
-        if (electorate.isInVersion1()) {
-            return Version1Access.check(this, ward, access, motion);
-        }
+
         return switch (motion) {
             // Or nobody could ever act for it again.
             case Motion.Appoint(Board board) when access.awaitsKey() && !board.areOfficers() -> Verdict.UNFIT_CHANGE;
@@ -165,11 +149,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
     private Verdict checkMonths(long payer, Access access, Mandate.Monthly granted) {
         Collected collected = electorate.accounts().apply(payer).orElseThrow().collected();
         LongStream due = Months.openAt(electorate.timeMillis()).filter(granted::isDueIn);
-        if (electorate.version() < Version.THIRD) {
-            return due.anyMatch(month -> collected.mayHaveInVersion2(granted, month, access))
-                    ? Verdict.NOT_DUE
-                    : Verdict.DONE;
-        }
+
         List<Collected.Known> known = due.mapToObj(
                         month -> collected.of(granted.name(), granted.recipient(), month, access))
                 .toList();

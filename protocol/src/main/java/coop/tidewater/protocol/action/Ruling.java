@@ -22,8 +22,8 @@ public record Ruling(long height, List<Integer> convicted, List<Integer> suspend
         return new Ruling(height, List.of(), List.of());
     }
 
-    /** Gives a position to a block that has only put delays off. Such a block ends no epoch, which tells it from a restart. */
-    public static Ruling stall(long height) {
+    /** Gives a position to a block in which only the ledger itself has changed the state. Such a block ends no epoch, which tells it from a restart. */
+    public static Ruling ofUpkeep(long height) {
         return new Ruling(height, List.of(), List.of());
     }
 

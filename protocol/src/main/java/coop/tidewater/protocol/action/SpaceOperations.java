@@ -2,7 +2,6 @@ package coop.tidewater.protocol.action;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Kind.Creates;
 import coop.tidewater.protocol.action.Kind.Funding;
 import coop.tidewater.protocol.action.Kind.Retry;
@@ -153,11 +152,6 @@ public sealed interface SpaceOperations permits Operation {
             return new Expel(space, keepsBan ? member - KEEPS_BAN : member, bans, keepsBan);
         }
 
-        /** Whom the rules of that version take it to name. */
-        public long memberUnder(int version) {
-            return keepsBan && version < Version.THIRD ? member + KEEPS_BAN : member;
-        }
-
         @Override
         public Kind kind() {
             return KIND;
@@ -165,7 +159,7 @@ public sealed interface SpaceOperations permits Operation {
 
         @Override
         public void encodeFields(Encoder out) {
-            out.varint(space).varint(memberUnder(Version.SECOND)).flag(bans);
+            out.varint(space).varint(keepsBan ? member + KEEPS_BAN : member).flag(bans);
         }
     }
 

@@ -24,6 +24,9 @@ public record Problem(Code code, String detail, Optional<OverQuota> overQuota) i
     public static final Problem NO_RECEIPT = new Problem(
             Code.NOT_FOUND, "it holds no receipt for that action; it may still be applied, or have been long ago");
     public static final Problem WITHOUT_BODY = new Problem(Code.MALFORMED, "a post must be sent with its body");
+    public static final Problem AWAITS_AN_UPGRADE = new Problem(
+            Code.MALFORMED,
+            "the network's version of the protocol has no such action; its operators must vote for the upgrade first");
     public static final Problem BADLY_SIGNED = new Problem(
             Code.BAD_SIGNATURE,
             "it was not made over these bytes by the action's key, or a new key's proof of possession fails");

@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.api;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Transaction;
@@ -90,7 +89,7 @@ public sealed interface Response
         /** No final standing depends on the version. */
         public Standing standingOf(Action action) {
             var account = signer.open(new Query.OfNumber(action.signer(), action.number()));
-            return Standing.of(action, account, anchor().header().timeMillis(), Version.newest());
+            return Standing.of(action, account, anchor().header().timeMillis());
         }
 
         @Override

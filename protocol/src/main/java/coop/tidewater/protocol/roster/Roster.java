@@ -8,6 +8,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** The nodes of one epoch, by ascending id. Within the epoch a node is called by its index here: its creator number. */
 public final class Roster {
@@ -63,6 +64,19 @@ public final class Roster {
     /** The {@link Version} of the protocol that its epoch runs. */
     public int version() {
         return version;
+    }
+
+    /** Empty unless that version is later, since a version never goes back. */
+    public Optional<Roster> upgradedTo(int later) {
+        return later > version ? Optional.of(new Roster(epoch, later, seats)) : Optional.empty();
+    }
+
+    public Roster withSeats(List<Seat> others) {
+        return new Roster(epoch, version, others);
+    }
+
+    public Roster inEpoch(long other) {
+        return new Roster(other, version, seats);
     }
 
     public int size() {

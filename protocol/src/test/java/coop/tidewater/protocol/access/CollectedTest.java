@@ -5,6 +5,7 @@ import static coop.tidewater.protocol.access.Collected.Known.UNKNOWN;
 import static coop.tidewater.protocol.access.Collected.Known.UNSETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -23,7 +24,7 @@ class CollectedTest {
         Access plain = Access.of(SigningKey.generate().publicKey());
         Access renting = plain.withMandate(
                 "Rent", Optional.of(new Mandate.Monthly(plain.keys().getFirst(), "Rent", 7, 50, 5)));
-        Collected settled = Collected.NONE.withInVersion2("Rent", 7, 4);
+        Collected settled = ofVersion2("Rent", 7, 4);
 
         assertThat(List.of(
                         settled.hasEndedBesides("Studio", 7, 4, plain, () -> true),
@@ -38,13 +39,6 @@ class CollectedTest {
         var collected = new Collected(MONTH, List.of((long) spelt));
         Access ended = Access.of(KEY);
         Access standing = ended.carrying(new Motion.Grant(monthly("Rent")));
-
-        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH, ended)).isTrue();
-        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH, standing))
-                .isTrue();
-        assertThat(collected.mayHaveInVersion2(monthly("Gas"), MONTH, standing)).isFalse();
-        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH + 1, ended))
-                .isFalse();
 
         assertThat(collected.of("rent", 9, MONTH, standing)).isEqualTo(SETTLED);
         assertThat(collected.explainedBy(standing).of("rent", 9, MONTH, ended)).isEqualTo(SETTLED);
@@ -69,10 +63,8 @@ class CollectedTest {
     @Test
     void bothMonthsThatCanBeOpenAreKnown() {
         Access none = Access.of(KEY);
-        Collected collected = Collected.NONE
-                .withInVersion2("Rent", 9, MONTH)
-                .with("Gas", 8, MONTH + 1)
-                .with("Shed", 9, MONTH);
+        Collected collected =
+                ofVersion2("Rent", 9, MONTH).with("Gas", 8, MONTH + 1).with("Shed", 9, MONTH);
 
         assertThat(Stream.of("Rent", "shed", "Gas").map(name -> collected.of(name, 9, MONTH, none)))
                 .containsExactly(SETTLED, SETTLED, UNSETTLED);
@@ -80,6 +72,13 @@ class CollectedTest {
                 .containsExactly(UNSETTLED, SETTLED);
         assertThat(collected.of("Rent", 9, MONTH - 1, none)).isEqualTo(UNKNOWN);
         assertThat(collected.with("Gas", 8, MONTH + 3).marks()).hasSize(1);
+    }
+
+    private static Collected ofVersion2(String name, long recipient, long month) {
+        long hash = Hash.of(new Encoder().text(PaymentName.fold(name)).varint(recipient))
+                        .first()
+                >>> 40;
+        return new Collected(month, List.of(1L << 24 | hash));
     }
 
     private static Mandate.Monthly monthly(String name) {

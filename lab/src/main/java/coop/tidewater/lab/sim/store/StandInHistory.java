@@ -11,7 +11,6 @@ import coop.tidewater.ledger.snapshot.LeanBody;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.block.Block;
@@ -99,7 +98,7 @@ public final class StandInHistory {
         int positions = 0;
         long timeMillis = Math.max(previous.timeMillis(), round.timeMillis());
         Page before = pages.get(previous.height());
-        var pace = new PaymentPace(before == null ? 0 : before.busyUntilMicros(), timeMillis, Version.newest());
+        var pace = new PaymentPace(before == null ? 0 : before.busyUntilMicros(), timeMillis);
         var evidence = new ArrayList<Evidence>();
         Committee committee = committeeAfter(previous);
         Roster roster = committee.roster();

@@ -130,6 +130,9 @@ public final class ActionValidator {
         if (!action.isFor(network)) {
             return Optional.of(new Problem(Code.WRONG_NETWORK, "this is network " + network));
         }
+        if (!ledger.reads(action)) {
+            return Optional.of(Problem.AWAITS_AN_UPGRADE);
+        }
         Standing standing = ledger.standing(action);
         if (standing != Standing.OPEN) {
             return Optional.of(reads.finalWordOn(action).orElseGet(() -> Problem.of(standing, action)));

@@ -1,8 +1,8 @@
-package coop.tidewater.ledger.rules;
+package coop.tidewater.migrate.v3.ledger.rules;
 
-import coop.tidewater.protocol.access.Months;
+import coop.tidewater.migrate.v3.protocol.access.Months;
+import coop.tidewater.migrate.v3.protocol.state.Salt;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.state.Salt;
 import java.security.MessageDigest;
 
 /**

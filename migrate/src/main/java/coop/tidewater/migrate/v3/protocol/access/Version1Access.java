@@ -1,6 +1,6 @@
-package coop.tidewater.protocol.access;
+package coop.tidewater.migrate.v3.protocol.access;
 
-import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.migrate.v3.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.time.ZoneOffset;
 import java.util.List;

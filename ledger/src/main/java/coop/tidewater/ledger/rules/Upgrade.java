@@ -1,0 +1,15 @@
+package coop.tidewater.ledger.rules;
+
+/**
+ * Turns the state that frozen rules have left into one for these, before the actions of the first block after the upgrade. It changes
+ * records as any rule does, so it is certified, saved, replayed and audited with that block.
+ *
+ * <p>The network does not pause for it. So a step may go through the co-ops, and all steps together may peek at each account once, but
+ * none may open a tree for each account. A rule converts those when it first touches them.
+ */
+final class Upgrade {
+    private Upgrade() {}
+
+    @SuppressWarnings("UnusedVariable")
+    static void run(Records records, Trees trees, Meter meter, long timeMillis) {}
+}

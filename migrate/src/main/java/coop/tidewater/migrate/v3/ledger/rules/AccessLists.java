@@ -1,0 +1,50 @@
+package coop.tidewater.migrate.v3.ledger.rules;
+
+import coop.tidewater.migrate.v3.protocol.access.Access;
+import coop.tidewater.migrate.v3.protocol.access.Mandate;
+import coop.tidewater.migrate.v3.protocol.access.Office;
+import coop.tidewater.migrate.v3.protocol.access.Tenancy;
+import coop.tidewater.migrate.v3.protocol.state.Account;
+import coop.tidewater.migrate.v3.protocol.tree.Sorts;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Lists an account in the trees of those whom its access names: its guardians or officers, and its landlords. */
+record AccessLists(Trees trees, int version) {
+    void update(long number, Optional<Access> stored, Account changed) {
+        Access before = stored.orElseGet(() -> Access.of(changed.key()));
+        Access after = changed.extended().orElseGet(() -> Access.of(changed.key()));
+        SortedMap<Long, Office> offices = Office.in(after);
+        forEachChanged(
+                Office.in(before),
+                offices,
+                trustee -> trees.of(Sorts.WARDS, trustee).set(number, Optional.ofNullable(offices.get(trustee))));
+        forEachChanged(
+                rentsIn(before),
+                rentsIn(after),
+                landlord -> trees.of(Sorts.TENANTS, landlord)
+                        .set(
+                                number,
+                                Optional.of(Tenancy.of(changed, landlord, version))
+                                        .filter(rents -> !rents.isEmpty())));
+    }
+
+    private static Map<Long, List<Mandate.Monthly>> rentsIn(Access access) {
+        return access.monthlies().collect(Collectors.groupingBy(Mandate.Monthly::recipient));
+    }
+
+    /** Version 1 let a rent name an account that did not exist. */
+    private <V> void forEachChanged(Map<Long, V> before, Map<Long, V> after, LongConsumer write) {
+        Stream.concat(before.keySet().stream(), after.keySet().stream())
+                .distinct()
+                .sorted()
+                .filter(named -> !Objects.equals(before.get(named), after.get(named)) && trees.hasAccount(named))
+                .forEachOrdered(write::accept);
+    }
+}

@@ -1,0 +1,230 @@
+package coop.tidewater.migrate.v3.ledger.rules;
+
+import coop.tidewater.migrate.v3.protocol.Version;
+import coop.tidewater.migrate.v3.protocol.access.Access;
+import coop.tidewater.migrate.v3.protocol.access.Electorate;
+import coop.tidewater.migrate.v3.protocol.access.Mandate;
+import coop.tidewater.migrate.v3.protocol.access.Months;
+import coop.tidewater.migrate.v3.protocol.access.Motion;
+import coop.tidewater.migrate.v3.protocol.access.Voter;
+import coop.tidewater.migrate.v3.protocol.action.Operation;
+import coop.tidewater.migrate.v3.protocol.action.Outcome;
+import coop.tidewater.migrate.v3.protocol.action.Verdict;
+import coop.tidewater.migrate.v3.protocol.poll.Constitution;
+import coop.tidewater.migrate.v3.protocol.state.Account;
+import coop.tidewater.migrate.v3.protocol.tree.Sorts;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/** Writes down what a {@link Voter} brings about. An account answers for the memory of its own access, whoever votes on it. */
+final class AccessRules {
+    /** Each may change some thirty other accounts' trees, which nothing has fetched. */
+    private static final int MAX_SETTLED_PER_BLOCK = 8;
+
+    private final Records records;
+    private final Trees trees;
+    private final AccessLists lists;
+    private final Meter meter;
+    private final Electorate electorate;
+    private final Wards wards;
+    private final EndedRents endedRents;
+    private int settled;
+
+    AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
+        this.endedRents = new EndedRents(trees, claims, electorate.timeMillis(), records.version());
+        this.lists = new AccessLists(trees, records.version());
+        this.records = records;
+        this.trees = trees;
+        this.meter = meter;
+        this.electorate = electorate;
+        this.wards = wards;
+    }
+
+    /** Writes down a motion whose time has come. That changes nobody's rights, so it can be left to a later action. */
+    void settle(ActingAccount signer) {
+        if (hasMotionDue(signer.account()) && settled < MAX_SETTLED_PER_BLOCK) {
+            settled++;
+            store(signer.number(), electorate.accessOf(signer.number()));
+        }
+    }
+
+    /**
+     * The same where it cannot be left: the motion may end or hold a rent, and so write down months that are about to be read. The action's
+     * {@link Touches} count this.
+     */
+    void settleRents(long tenant, long landlord) {
+        Account account = records.accounts().get(tenant).orElseThrow();
+        if (hasMotionDue(account)
+                && account.extended().orElseThrow().monthlies().anyMatch(rent -> rent.recipient() == landlord)) {
+            storePrepaid(tenant, electorate.accessOf(tenant));
+        }
+    }
+
+    private boolean hasMotionDue(Account account) {
+        return account.extended()
+                .flatMap(Access::pending)
+                .filter(pending -> pending.dueMillis() <= electorate.timeMillis())
+                .isPresent();
+    }
+
+    /**
+     * Whoever can offer an account can take it. So only the steward who had its last link can, while in office, and nobody once its member
+     * has it. The action's charge has seen to the memory.
+     */
+    Outcome offer(long steward, int coop, long number, Operation.OfferAccount offer) {
+        Account account = records.accounts().get(number).orElse(null);
+        if (account == null || account.coop() != coop) {
+            return Outcome.of(account == null ? Verdict.NO_SUCH_ACCOUNT : Verdict.ANOTHER_COOP);
+        }
+        Access before = electorate.accessOf(number);
+        if (offer.account().isPresent() && !before.isOffered() && !before.hasLapsed()) {
+            return Outcome.of(Verdict.ALREADY_TAKEN);
+        }
+        // A retired number has no key either. Its co-op was never charged for it, so it must not come to life.
+        if (account.isRetired()) {
+            return Outcome.of(Verdict.ACCOUNT_CLOSED);
+        }
+        // The record still names that steward once the invitation has lapsed.
+        OptionalLong maker = account.extended().map(Access::offeredBy).orElse(OptionalLong.empty());
+        if (maker.isPresent() && maker.getAsLong() != steward && isStewardOf(coop, maker.getAsLong())) {
+            return Outcome.of(Verdict.ANOTHER_STEWARD);
+        }
+        Access offered = Access.offered(
+                offer.newKey().key(),
+                electorate.timeMillis() + 1000 * offer.lifeSeconds(),
+                records.isSince(Version.THIRD) ? OptionalLong.of(steward) : OptionalLong.empty());
+        records.accounts().set(number, account.withAccess(offered));
+        meter.hold(
+                number, Prices.of(offered) - account.extended().map(Prices::of).orElse(0L));
+        return Outcome.creating(number);
+    }
+
+    private boolean isStewardOf(int coop, long number) {
+        Account account = records.accounts().get(number).orElseThrow();
+        return account.steward() && account.coop() == coop;
+    }
+
+    Verdict addKey(ActingAccount signer, PublicKey key) {
+        return change(signer, signer.number(), voter -> voter.addKey(key));
+    }
+
+    Verdict rotateKey(ActingAccount signer, PublicKey key) {
+        return change(signer, signer.number(), voter -> voter.rotateKey(key));
+    }
+
+    Verdict vote(ActingAccount signer, long ward, Motion motion) {
+        // Or whoever gets that number later would be paid, or could pay.
+        if ((motion instanceof Motion.Grant(Mandate.Monthly rent)
+                        && records.accounts().get(rent.recipient()).isEmpty())
+                || (motion instanceof Motion.Grant(Mandate.Allowance allowance)
+                        && records.accounts().get(allowance.bookkeeper()).isEmpty())) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        if (motion instanceof Motion.Grant(Mandate.Monthly rent)
+                && (isClosed(rent.recipient()) || (records.isSince(Version.THIRD) && isClosed(ward)))) {
+            return Verdict.ACCOUNT_CLOSED;
+        }
+        return change(signer, ward, voter -> withoutBackdating(ward, voter.vote(ward, motion)));
+    }
+
+    private boolean isClosed(long account) {
+        return records.accounts().get(account).filter(Account::isClosed).isPresent();
+    }
+
+    /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
+    private Voter.Result withoutBackdating(long ward, Voter.Result result) {
+        Access before = electorate.accessOf(ward);
+        return new Voter.Result(
+                result.verdict(),
+                result.access()
+                        .withMonthlies(rent -> before.mandates().contains(rent)
+                                ? rent
+                                : rent.notBefore(before.monthlies()
+                                        .filter(old -> old.isFor(rent.name(), rent.recipient(), rent.amount()))
+                                        .mapToLong(Mandate.Monthly::nextMonth)
+                                        .reduce(Months.earliestAt(electorate.timeMillis()), Math::min))));
+    }
+
+    /** An officer's vote for what its caller is to do. It is <em>done</em> only if that makes the quorum. */
+    Verdict approve(ActingAccount officer, long treasury, Motion motion) {
+        Voter.Result result = voterOf(officer).vote(treasury, motion);
+        Access voted = result.access();
+        Verdict verdict = result.verdict() == Verdict.DONE ? store(treasury, voted) : result.verdict();
+        return verdict == Verdict.DONE && voted.hasVoteFor(voted.asMoved(motion)) ? Verdict.APPROVED : verdict;
+    }
+
+    Voter voterOf(ActingAccount signer) {
+        return new Voter(electorate, signer.number(), signer.key());
+    }
+
+    private Verdict change(ActingAccount signer, long ward, Function<Voter, Voter.Result> change) {
+        if (records.accounts().get(ward).isEmpty()) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        if (records.governance().seatOperatedBy(ward).isPresent()) {
+            return Verdict.KEY_HELD_BY_ROSTER;
+        }
+        Voter.Result result = change.apply(voterOf(signer));
+        if (result.verdict() != Verdict.DONE) {
+            return result.verdict();
+        }
+        boolean isGuardian =
+                ward != signer.number() && !electorate.accessOf(ward).board().areOfficers();
+        return isGuardian ? storeAsGuardian(signer.number(), ward, result.access()) : store(ward, result.access());
+    }
+
+    /** The guardian's record names the ward, which needs no room in any budget, since a recovery must always be possible. */
+    private Verdict storeAsGuardian(long guardian, long ward, Access voted) {
+        Optional<List<Long>> listed = wards.after(guardian, ward, voted);
+        Verdict verdict = listed.isEmpty() ? Verdict.UNFIT_CHANGE : store(ward, voted);
+        if (verdict == Verdict.DONE) {
+            records.accounts().change(guardian, account -> account.withWards(listed.orElseThrow()));
+        }
+        return verdict;
+    }
+
+    /** Every change that an action makes to an access comes here. It is refused only if it would grow, and there is no room. */
+    Verdict store(long number, Access access) {
+        Account account = records.accounts().get(number).orElseThrow();
+        long moreBytes = growthOf(number, account, access)
+                + account.extended()
+                        .map(stored -> endedRents.bytesToReplace(number, stored, access))
+                        .orElse(0L);
+        return moreBytes > 0 && !meter.limitsOf(account).allow(moreBytes)
+                ? Verdict.OVER_BUDGET
+                : storePrepaid(number, access);
+    }
+
+    private long growthOf(long number, Account account, Access access) {
+        Access stored = account.extended().orElseGet(() -> Access.of(account.key()));
+        Optional<Constitution> constitution = stored.board().equals(access.board())
+                ? Optional.empty()
+                : trees.of(Sorts.CONSTITUTION, number).get(true);
+        return Prices.of(access)
+                + Prices.of(constitution, access.board())
+                - Prices.of(stored)
+                - Prices.of(constitution, stored.board());
+    }
+
+    /** The same for one whose room is seen to, and which is never refused. */
+    Verdict storePrepaid(long number, Access access) {
+        Account account = records.accounts().get(number).orElseThrow();
+        long moreBytes = growthOf(number, account, access);
+        Account changed = account.withAccess(access);
+        if (records.isSince(Version.THIRD) && account.extended().isPresent()) {
+            changed = changed.withCollected(
+                    account.collected().explainedBy(account.extended().get()));
+        }
+        records.accounts().set(number, changed);
+        lists.update(number, account.extended(), changed);
+        meter.hold(number, moreBytes);
+        account.extended().ifPresent(stored -> endedRents.accrue(number, stored, access));
+        if (!account.wards().isEmpty()) {
+            wards.recount(number, account.accessAt(electorate.timeMillis()));
+        }
+        return Verdict.DONE;
+    }
+}

@@ -1,0 +1,288 @@
+package coop.tidewater.migrate.v3.ledger.rules;
+
+import coop.tidewater.migrate.v3.protocol.Version;
+import coop.tidewater.migrate.v3.protocol.action.Outcome;
+import coop.tidewater.migrate.v3.protocol.action.Verdict;
+import coop.tidewater.migrate.v3.protocol.quota.Budget;
+import coop.tidewater.migrate.v3.protocol.quota.Quota;
+import coop.tidewater.migrate.v3.protocol.state.Account;
+import coop.tidewater.migrate.v3.protocol.state.Candidate;
+import coop.tidewater.migrate.v3.protocol.state.Change;
+import coop.tidewater.migrate.v3.protocol.state.Governance;
+import coop.tidewater.migrate.v3.protocol.state.Proposal;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * What the operators decide together. A change of seats takes effect among the operators at once, and among the nodes
+ * when the block ends: however many changes a block holds, it gives one new roster, of the next epoch.
+ */
+final class Council {
+    private final Records records;
+    private final Sanctions sanctions;
+    private final ArchiveRules archives;
+    private final PeriodRules periods;
+    private final Meter meter;
+    private final long timeMillis;
+    private final Roster epochRoster;
+
+    Council(
+            Records records,
+            Sanctions sanctions,
+            ArchiveRules archives,
+            PeriodRules periods,
+            Meter meter,
+            long timeMillis) {
+        this.periods = periods;
+        this.archives = archives;
+        this.sanctions = sanctions;
+        this.records = records;
+        this.meter = meter;
+        this.timeMillis = timeMillis;
+        this.epochRoster = records.governance().roster();
+    }
+
+    /** The roster that ordered this block. */
+    Roster epochRoster() {
+        return epochRoster;
+    }
+
+    Governance governance() {
+        return records.governance();
+    }
+
+    void change(UnaryOperator<Governance> change) {
+        records.setGovernance(change.apply(governance()));
+    }
+
+    Outcome asOperator(ActingAccount signer, Function<Integer, Outcome> act) {
+        return governance().seatOperatedBy(signer.number()).map(act).orElse(Outcome.of(Verdict.NOT_AN_OPERATOR));
+    }
+
+    Outcome changeOperator(int seat, UnaryOperator<Governance.Operator> change) {
+        change(governance ->
+                governance.withOperator(change.apply(governance.operator(seat).orElseThrow())));
+        return Outcome.DONE;
+    }
+
+    Outcome propose(int seat, Change change) {
+        Verdict verdict = check(change);
+        if (verdict != Verdict.DONE) {
+            return Outcome.of(verdict);
+        }
+        List<Proposal> own =
+                openProposals().filter(proposal -> proposal.proposer() == seat).toList();
+        if (own.size() == Proposal.MAX_OPEN_PER_OPERATOR) {
+            Optional<Proposal> givenUp = own.stream()
+                    .filter(open -> !open.approvers().contains(seat))
+                    .findFirst();
+            if (givenUp.isEmpty()) {
+                return Outcome.of(Verdict.TOO_MANY_PROPOSALS);
+            }
+            withdraw(givenUp.get());
+        }
+        var proposal = new Proposal(governance().proposalCount(), seat, timeMillis, change, List.of(seat));
+        keep(Stream.concat(openProposals(), Stream.of(proposal)));
+        change(governance -> governance.withProposalCount(proposal.number() + 1));
+        return Outcome.creating(proposal.number());
+    }
+
+    Outcome approve(int seat, long number, Change change) {
+        Optional<Proposal> found = find(number);
+        if (found.isEmpty()) {
+            return Outcome.of(Verdict.NO_SUCH_PROPOSAL);
+        }
+        if (!found.get().change().equals(change)) {
+            return Outcome.of(Verdict.PROPOSAL_DIFFERS);
+        }
+        keep(openProposals().map(proposal -> proposal.number() == number ? proposal.approvedBy(seat) : proposal));
+        return Outcome.DONE;
+    }
+
+    Outcome withdrawApproval(int seat, long number) {
+        if (find(number).isEmpty()) {
+            return Outcome.of(Verdict.NO_SUCH_PROPOSAL);
+        }
+        keep(openProposals()
+                .map(proposal -> proposal.number() == number ? proposal.withoutApprovalOf(seat) : proposal));
+        return Outcome.DONE;
+    }
+
+    Outcome enact(long number, Change change) {
+        return Outcome.of(find(number)
+                .map(proposal -> proposal.change().equals(change) ? enact(proposal) : Verdict.PROPOSAL_DIFFERS)
+                .orElse(Verdict.NO_SUCH_PROPOSAL));
+    }
+
+    private Verdict enact(Proposal proposal) {
+        // Approvals go when their operator does, so all of these are by the present operators.
+        if (!proposal.isCarried(governance().roster(), timeMillis)) {
+            return Verdict.APPROVALS_LACKING;
+        }
+        Verdict verdict = check(proposal.change());
+        if (verdict != Verdict.DONE) {
+            return verdict;
+        }
+        if (proposal.change() instanceof Change.Remove(int leaving) && !periods.allowsRemoving(leaving)) {
+            return Verdict.TOO_FEW_SEATS;
+        }
+        if (proposal.change() instanceof Change.Admit && !periods.allowsAdmitting()) {
+            return Verdict.TOO_MANY_SEATS;
+        }
+        // This check takes a millisecond, so it is made only for a supermajority, and only once.
+        withdraw(proposal);
+        if (!provesPossession(proposal.change())) {
+            return Verdict.POSSESSION_UNPROVED;
+        }
+        switch (proposal.change()) {
+            case Change.Admit(Candidate candidate) -> {
+                periods.forgetHoldsOf(candidate.seat().id());
+                seat(candidate.seat());
+            }
+            case Change.Replace(Candidate candidate) -> seat(candidate.seat());
+            case Change.Remove(int seat) -> unseat(seat);
+            case Change.Upgrade upgrade -> upgradeTo(upgrade.version());
+            case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
+            case Change.SetFrozen(long account, boolean frozen) -> sanctions.setFrozen(account, frozen);
+            case Change.SetBudget(int coop, Budget budget) -> meter.setBudget(coop, budget);
+            case Change.ScaleBudgets(Quota quota, int percent) -> meter.scaleBudgets(quota, percent);
+            case Change.SetCeiling ceiling -> CreditRules.enact(ceiling, records);
+            case Change.SetArchive archive -> archives.enact(archive);
+            case Change.RequireArchives(int count) -> archives.require(count);
+            case Change.ReleaseHistory _ -> archives.releaseAll();
+        }
+        return Verdict.DONE;
+    }
+
+    /** Asked when a change is proposed, and again when it is enacted, since others may have come between. */
+    private Verdict check(Change change) {
+        int size = governance().roster().size();
+        return switch (change) {
+            case Change.Admit(Candidate candidate)
+            when isSeated(candidate.seat().id()) -> Verdict.SEAT_TAKEN;
+            case Change.Admit admit when size == Roster.MAX_SEATS -> Verdict.TOO_MANY_SEATS;
+            case Change.Admit(Candidate candidate) -> checkKeys(candidate.seat());
+            case Change.Replace(Candidate candidate)
+            when !isSeated(candidate.seat().id()) -> Verdict.NO_SUCH_SEAT;
+            case Change.Replace(Candidate candidate) -> checkKeys(candidate.seat());
+            case Change.Upgrade _ -> Verdict.DONE;
+            case Change.Remove(int seat) when !isSeated(seat) -> Verdict.NO_SUCH_SEAT;
+            case Change.Remove remove -> size > Governance.MIN_SEATS ? Verdict.DONE : Verdict.TOO_FEW_SEATS;
+            case Change.Issue issue
+            when records.accounts().get(issue.recipient()).isEmpty() -> Verdict.NO_SUCH_ACCOUNT;
+            case Change.Issue issue
+            when records.accounts().get(issue.recipient()).orElseThrow().isRetired() -> Verdict.ACCOUNT_CLOSED;
+            case Change.Issue issue ->
+                issue.amount() <= CreditRules.roomInTheSupply(records) ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
+            case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);
+            case Change.SetCeiling ceiling -> CreditRules.check(ceiling, records);
+            case Change.SetArchive archive -> archives.check(archive);
+            case Change.RequireArchives _, Change.ScaleBudgets _ -> Verdict.DONE;
+            case Change.ReleaseHistory release -> archives.check(release);
+            case Change.SetBudget budget -> meter.hasCoop(budget.coop()) ? Verdict.DONE : Verdict.NO_SUCH_SEAT;
+        };
+    }
+
+    private Verdict checkKeys(Seat seat) {
+        if (governance().hasConvicted(seat.nodeKey())) {
+            return Verdict.KEY_DISGRACED;
+        }
+        boolean inUse = seatsOtherThan(seat.id())
+                .anyMatch(other -> other.nodeKey().equals(seat.nodeKey())
+                        || other.blockKey().equals(seat.blockKey())
+                        || other.operatorKey().equals(seat.operatorKey()));
+        return inUse ? Verdict.KEY_IN_USE : Verdict.DONE;
+    }
+
+    private static boolean provesPossession(Change change) {
+        return switch (change) {
+            case Change.Admit(Candidate candidate) -> candidate.possessesItsBlockKey();
+            case Change.Replace(Candidate candidate) -> candidate.possessesItsBlockKey();
+            default -> true;
+        };
+    }
+
+    private void issue(long recipient, long amount) {
+        change(governance -> governance.withSupply(governance.supply() + amount));
+        records.accounts().change(recipient, account -> account.withBalance(account.balance() + amount));
+    }
+
+    /** A new operator key gets a new account, so that no vote can take over an account that holds credits. */
+    private void seat(Seat seat) {
+        boolean sameOperator = governance()
+                .operatorAccount(seat.id())
+                .flatMap(records.accounts()::get)
+                .filter(account -> account.key().equals(seat.operatorKey())
+                        && account.extended().isEmpty())
+                .filter(account ->
+                        !records.isSince(Version.THIRD) || (!account.isClosed() && account.coop() == seat.id()))
+                .isPresent();
+        if (!sameOperator) {
+            forgetOperator(seat.id());
+            long account = meter.open(Account.member(seat.operatorKey(), seat.id(), 0));
+            change(governance -> governance.withOperator(new Governance.Operator(seat.id(), account)));
+        }
+        changeOperator(seat.id(), operator -> operator.withMovedTo(""));
+        // An operator who was frozen while out of the roster could not vote otherwise.
+        sanctions.setFrozen(governance().operatorAccount(seat.id()).orElseThrow(), false);
+        setSeats(Stream.concat(seatsOtherThan(seat.id()), Stream.of(seat)));
+    }
+
+    void unseat(int seat) {
+        forgetOperator(seat);
+        setSeats(seatsOtherThan(seat));
+    }
+
+    /** Its approvals lapse, and so do its proposals unless another operator has approved them. */
+    private void forgetOperator(int seat) {
+        keep(openProposals().map(proposal -> proposal.withoutApprovalOf(seat)));
+    }
+
+    /** A version never goes back. The rest of this block is still run under the old one: that of {@link #epochRoster}. */
+    private void upgradeTo(int version) {
+        if (version > governance().roster().version()) {
+            endEpoch(version, governance().roster().seats());
+        }
+    }
+
+    private void setSeats(Stream<Seat> seats) {
+        endEpoch(
+                governance().roster().version(),
+                seats.sorted(Comparator.comparingInt(Seat::id)).toList());
+    }
+
+    void endEpoch(int version, List<Seat> seats) {
+        change(governance -> governance.withRoster(new Roster(epochRoster.epoch() + 1, version, seats)));
+    }
+
+    private Stream<Seat> seatsOtherThan(int id) {
+        return governance().roster().seats().stream().filter(seat -> seat.id() != id);
+    }
+
+    private boolean isSeated(int id) {
+        return governance().roster().creatorOf(id) >= 0;
+    }
+
+    private Stream<Proposal> openProposals() {
+        return governance().proposalsOpenAt(timeMillis).stream();
+    }
+
+    private Optional<Proposal> find(long number) {
+        return openProposals().filter(proposal -> proposal.number() == number).findFirst();
+    }
+
+    private void withdraw(Proposal withdrawn) {
+        keep(openProposals().filter(proposal -> proposal.number() != withdrawn.number()));
+    }
+
+    private void keep(Stream<Proposal> proposals) {
+        change(governance -> governance.withProposals(
+                proposals.filter(proposal -> !proposal.approvers().isEmpty()).toList()));
+    }
+}

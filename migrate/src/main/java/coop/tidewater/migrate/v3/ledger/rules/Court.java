@@ -1,0 +1,85 @@
+package coop.tidewater.migrate.v3.ledger.rules;
+
+import coop.tidewater.migrate.v3.protocol.action.Ruling;
+import coop.tidewater.migrate.v3.protocol.state.Governance;
+import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Convicts node keys on evidence, and suspends their seats. A key is convicted once and never seated again, so each liar
+ * can end at most one epoch; and they leave in batches, a set time apart.
+ */
+final class Court {
+    private final Council council;
+    private final Genesis.Discipline discipline;
+    private final long height;
+    private final long timeMillis;
+    private final List<Integer> convicted = new ArrayList<>();
+
+    Court(Council council, Genesis.Discipline discipline, long height, long timeMillis) {
+        this.council = council;
+        this.discipline = discipline;
+        this.height = height;
+        this.timeMillis = timeMillis;
+    }
+
+    /** A creator's number means something only in the roster that ordered the evidence. */
+    boolean convict(int creator) {
+        Seat seat = council.epochRoster().seat(creator);
+        if (council.governance().hasConvicted(seat.nodeKey())) {
+            return false;
+        }
+        var conviction = new Governance.Conviction(seat.id(), seat.nodeKey(), height, timeMillis);
+        council.change(governance -> governance.withConviction(conviction));
+        convicted.add(seat.id());
+        return true;
+    }
+
+    /** Empty if this block has convicted nobody, and nobody is due to be suspended. */
+    Optional<Ruling> rule() {
+        List<Integer> suspended = suspendIfDue();
+        return convicted.isEmpty() && suspended.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Ruling(height, List.copyOf(convicted), suspended));
+    }
+
+    Ruling restart() {
+        council.endEpoch(council.epochRoster().version(), council.epochRoster().seats());
+        return Ruling.restart(height);
+    }
+
+    /** Those for whom there is no room below the least roster stay seated, and go when another node is admitted. */
+    private List<Integer> suspendIfDue() {
+        Governance governance = council.governance();
+        Roster roster = governance.roster();
+        List<Governance.Conviction> batch = governance.convictions().stream()
+                .filter(conviction -> isSeated(conviction, roster))
+                .limit(Math.max(0, roster.size() - Governance.MIN_SEATS))
+                .toList();
+        if (!discipline.suspends() || batch.isEmpty() || !isDue(batch.getFirst(), governance)) {
+            return List.of();
+        }
+        List<Integer> seats = batch.stream().map(Governance.Conviction::seat).toList();
+        seats.forEach(council::unseat);
+        council.change(changed -> changed.withLastSuspensionMillis(timeMillis));
+        return seats;
+    }
+
+    private boolean isDue(Governance.Conviction oldest, Governance governance) {
+        boolean epochEndsAnyway =
+                governance.roster().epoch() != council.epochRoster().epoch();
+        boolean gathered = timeMillis - oldest.timeMillis() >= discipline.gatherMillis();
+        boolean rested = governance.lastSuspensionMillis() == 0
+                || timeMillis - governance.lastSuspensionMillis() >= discipline.intervalMillis();
+        return epochEndsAnyway || (gathered && rested);
+    }
+
+    private static boolean isSeated(Governance.Conviction conviction, Roster roster) {
+        int creator = roster.creatorOf(conviction.seat());
+        return creator >= 0 && roster.seat(creator).nodeKey().equals(conviction.nodeKey());
+    }
+}

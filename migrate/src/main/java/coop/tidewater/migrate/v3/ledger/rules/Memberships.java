@@ -1,0 +1,90 @@
+package coop.tidewater.migrate.v3.ledger.rules;
+
+import coop.tidewater.migrate.v3.protocol.state.Account;
+import coop.tidewater.migrate.v3.protocol.state.Listing;
+import coop.tidewater.migrate.v3.protocol.state.Role;
+import coop.tidewater.migrate.v3.protocol.state.Roles;
+import coop.tidewater.migrate.v3.protocol.state.Space;
+import coop.tidewater.migrate.v3.protocol.tree.Sorts;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+
+/**
+ * Who is in which space. A role is in the space's tree and with its member, so that either can list them and a post needs no tree. This is
+ * the one place where one changes, so both agree with the space's counts and with what is charged.
+ */
+final class Memberships {
+    private final Records.Array<Account> accounts;
+    private final Records.Array<Space> spaces;
+    private final Trees trees;
+    private final Meter meter;
+
+    Memberships(Records records, Trees trees, Meter meter) {
+        this.accounts = records.accounts();
+        this.spaces = records.spaces();
+        this.trees = trees;
+        this.meter = meter;
+    }
+
+    Optional<Role> roleOf(long member, long space) {
+        Roles inRecord = recordsRoles(member);
+        return (inRecord.settle(space) ? inRecord : treesRoles(member)).in(space);
+    }
+
+    boolean isIn(long member, long space) {
+        return roleOf(member, space).filter(Role::isInSpace).isPresent();
+    }
+
+    boolean moderates(long member, long space) {
+        return roleOf(member, space).filter(Role::moderates).isPresent();
+    }
+
+    /** Over all of a member's roles. */
+    int count(long member, ToIntFunction<Roles> count) {
+        return count.applyAsInt(recordsRoles(member)) + count.applyAsInt(treesRoles(member));
+    }
+
+    Optional<Listing> listingOf(long account, long space) {
+        return trees.of(Sorts.LISTINGS, space).get(account);
+    }
+
+    /** Takes away any role or earlier listing. */
+    void list(ActingAccount moderator, long space, Listing listing) {
+        set(moderator, listing.account(), space, Optional.empty());
+        trees.of(Sorts.LISTINGS, space).put(listing.account(), listing);
+        meter.hold(listing.moderator(), Prices.INVITATION_BYTES);
+    }
+
+    /** It also takes the member off the space's list. A member answers for their own roles, and the giver for an invitation. */
+    void set(ActingAccount signer, long member, long space, Optional<Role> role) {
+        long giver = signer.number();
+        Roles inRecord = recordsRoles(member);
+        Roles holding = inRecord.settle(space) ? inRecord : treesRoles(member);
+        Optional<Role> before = holding.in(space);
+        if (before.isEmpty()) {
+            listingOf(member, space).ifPresent(old -> {
+                trees.of(Sorts.LISTINGS, space).remove(member);
+                meter.hold(old.moderator(), -Prices.INVITATION_BYTES);
+            });
+        }
+        Roles changed = new RoleChange(member, space, before, role, giver).write(inRecord, trees::of);
+        accounts.change(member, account -> account.withRoles(changed));
+        Space found = spaces.get(space).orElseThrow();
+        spaces.set(space, found.withRoleChange(before, role));
+        if (!found.open()) {
+            SpaceSalt.stir(trees.of(Sorts.SALT.owner(space)), space, signer.actionId());
+        }
+        before.ifPresent(old -> meter.hold(holding.hostOf(space).orElse(member), -Prices.of(old)));
+        role.ifPresent(given -> meter.hold(given.isInSpace() ? member : giver, Prices.of(given)));
+    }
+
+    private Roles recordsRoles(long member) {
+        return accounts.get(member).orElseThrow().roles();
+    }
+
+    private Roles treesRoles(long member) {
+        return recordsRoles(member).hasMore()
+                ? trees.of(Sorts.MORE_ROLES, member).get(true).orElseThrow()
+                : Roles.NONE;
+    }
+}

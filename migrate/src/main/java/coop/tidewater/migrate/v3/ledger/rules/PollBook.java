@@ -1,0 +1,105 @@
+package coop.tidewater.migrate.v3.ledger.rules;
+
+import coop.tidewater.migrate.v3.protocol.action.Operation;
+import coop.tidewater.migrate.v3.protocol.action.Outcome;
+import coop.tidewater.migrate.v3.protocol.action.Verdict;
+import coop.tidewater.migrate.v3.protocol.poll.BallotPaper;
+import coop.tidewater.migrate.v3.protocol.poll.Poll;
+import coop.tidewater.migrate.v3.protocol.poll.PollKey;
+import coop.tidewater.migrate.v3.protocol.poll.Roll;
+import coop.tidewater.migrate.v3.protocol.state.Account;
+import coop.tidewater.migrate.v3.protocol.tree.Sorts;
+import coop.tidewater.protocol.tree.Entries;
+import java.util.Optional;
+
+/** Opening polls, counting ballots, and clearing both. */
+record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMillis) {
+    Outcome open(long convener, Operation.OpenPoll asked) {
+        Roll roll = rolls.find(asked.space(), asked.roll(), Roll.Stage.FIXED).orElse(null);
+        if (roll == null) {
+            return Outcome.of(Verdict.NO_SUCH_ROLL);
+        }
+        long lengthMillis = asked.closesMillis() - timeMillis;
+        return asked.quorum() > roll.size() || lengthMillis <= 0 || lengthMillis > Poll.MAX_LENGTH.toMillis()
+                ? Outcome.of(Verdict.UNFIT_POLL)
+                : add(convener, asked, Optional.empty());
+    }
+
+    /** For terms that are known to fit a fixed roll. */
+    Outcome add(long convener, Operation.OpenPoll terms, Optional<Poll.Contest> election) {
+        long space = terms.space();
+        long voters =
+                rolls.find(space, terms.roll(), Roll.Stage.FIXED).orElseThrow().size();
+        var poll = new Poll(
+                convener,
+                terms.roll(),
+                voters,
+                terms.question(),
+                terms.quorum(),
+                terms.closesMillis(),
+                election,
+                Poll.Count.noneFor(terms.question()));
+        if (!meter.tryToHold(convener, Prices.of(poll))) {
+            return Outcome.of(Verdict.OVER_BUDGET);
+        }
+        long number = rolls.takeNumber(space);
+        trees.of(Sorts.POLLS, space).put(number, poll);
+        rolls.addUses(space, poll.roll(), 1);
+        return Outcome.creating(number);
+    }
+
+    Verdict cast(ActingAccount voter, Operation.CastBallot ballot) {
+        Entries<Long, Poll> polls = trees.of(Sorts.POLLS, ballot.space());
+        Poll poll = polls.get(ballot.poll()).orElse(null);
+        if (poll == null || poll.roll() != ballot.roll()) {
+            return Verdict.NO_SUCH_POLL;
+        }
+        // This comes first, so that no stranger learns more of a poll from a verdict.
+        if (!rolls.entitles(ballot.space(), poll.roll(), voter)) {
+            return Verdict.NOT_ON_ROLL;
+        }
+        if (!poll.isOpenAt(timeMillis)) {
+            return Verdict.POLL_CLOSED;
+        }
+        if (!poll.question().allows(ballot.choices())) {
+            return Verdict.UNFIT_POLL;
+        }
+        Entries<PollKey, BallotPaper> ballots = trees.of(Sorts.BALLOTS, ballot.space());
+        var key = new PollKey(ballot.poll(), voter.number());
+        Optional<BallotPaper> earlier = ballots.get(key);
+        if (earlier.filter(paper -> paper.binds(voter.account().accessAt(timeMillis)))
+                .isPresent()) {
+            return Verdict.ALREADY_VOTED;
+        }
+        var paper = new BallotPaper(ballot.choices(), Account.markOf(voter.key()));
+        ballots.put(key, paper);
+        polls.put(
+                ballot.poll(),
+                earlier.map(replaced -> poll.counting(replaced, -1))
+                        .orElse(poll)
+                        .counting(paper, 1));
+        return Verdict.DONE;
+    }
+
+    Verdict clear(long signer, long space, long number) {
+        Entries<Long, Poll> polls = trees.of(Sorts.POLLS, space);
+        Poll poll = polls.get(number).orElse(null);
+        if (poll == null) {
+            return trees.of(Sorts.ROLLS, space)
+                    .get(number)
+                    .map(roll -> rolls.clear(signer, space, number, roll))
+                    .orElse(Verdict.NO_SUCH_POLL);
+        }
+        if (poll.convener() != signer || timeMillis < poll.keptUntilMillis()) {
+            return Verdict.STILL_KEPT;
+        }
+        if (RollRules.removeSome(trees.of(Sorts.BALLOTS, space), number) == Operation.ClearPoll.MAX_ENTRIES) {
+            polls.put(number, poll.clearing());
+        } else {
+            polls.remove(number);
+            rolls.addUses(space, poll.roll(), -1);
+            meter.hold(signer, -Prices.of(poll));
+        }
+        return Verdict.DONE;
+    }
+}

@@ -1,0 +1,111 @@
+package coop.tidewater.migrate.v3.ledger.rules;
+
+import coop.tidewater.migrate.v3.protocol.state.Account;
+import coop.tidewater.migrate.v3.protocol.state.Coop;
+import coop.tidewater.migrate.v3.protocol.state.Erasures;
+import coop.tidewater.migrate.v3.protocol.state.Governance;
+import coop.tidewater.migrate.v3.protocol.state.NumberPage;
+import coop.tidewater.migrate.v3.protocol.state.Post;
+import coop.tidewater.migrate.v3.protocol.state.Space;
+import coop.tidewater.migrate.v3.protocol.state.StateRecord;
+import coop.tidewater.migrate.v3.protocol.state.StateTable;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Owner;
+import coop.tidewater.protocol.state.PageRef;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+
+/** The state as the rules see it: plain arrays of records, with no trees, layers or disks. */
+public interface Records {
+    /** Any but the posts, the erasures and the governance, which have methods of their own. */
+    <T extends StateRecord> Array<T> table(StateTable<T> table);
+
+    /** Leaves one of those tables without any record. */
+    void clear(StateTable<?> table);
+
+    default Array<Account> accounts() {
+        return table(StateTable.ACCOUNTS);
+    }
+
+    default Array<Space> spaces() {
+        return table(StateTable.SPACES);
+    }
+
+    default Array<Coop> coops() {
+        return table(StateTable.COOPS);
+    }
+
+    default Array<NumberPage> numberPages() {
+        return table(StateTable.NUMBER_PAGES);
+    }
+
+    /** The first account that this key opened in this co-op, whatever keys that has now. */
+    OptionalLong accountOpenedWith(PublicKey key, int coop);
+
+    Pages pages();
+
+    Posts posts();
+
+    Array<Erasures> erasures();
+
+    /** Of the protocol under which the open block was ordered. An upgrade that it enacts starts after it. */
+    int version();
+
+    default boolean isSince(int version) {
+        return version() >= version;
+    }
+
+    Governance governance();
+
+    void setGovernance(Governance changed);
+
+    interface Array<T> {
+        long count();
+
+        Optional<T> get(long number);
+
+        /** For a pass over all records, since the block remembers each that it gets. It may miss what the open block has set. */
+        default T peek(long number) {
+            return get(number).orElseThrow();
+        }
+
+        void set(long number, T record);
+
+        /** Gives the new record's number. */
+        long add(T record);
+
+        /** Changes a record that is known to exist. */
+        default void change(long number, UnaryOperator<T> change) {
+            set(number, change.apply(get(number).orElseThrow()));
+        }
+    }
+
+    interface Pages extends PageSource {
+        void put(Owner owner, PageRef ref, byte[] bytes);
+
+        void delete(Owner owner, int page);
+    }
+
+    /** The rules never see a body, so no outcome can depend on whether a node holds one. */
+    interface Posts {
+        long count();
+
+        /** Only for a post that exists and is not released. */
+        Post get(long number);
+
+        /** The root of a full page, or of a full volume, that was there before this block. The page's volume must not be wholly released. */
+        Hash subtreeRoot(int levels, long index);
+
+        /** @param body empty if this node was not given it */
+        long add(Post post, byte[] body);
+
+        void deleteBody(long number);
+
+        /** Before its body is deleted: keeps that in memory, hidden, for as long as the seats may be coding it. */
+        default void spareBody(long number) {}
+
+        default void forgetSpared(long number) {}
+    }
+}

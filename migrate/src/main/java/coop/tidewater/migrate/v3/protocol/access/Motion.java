@@ -1,0 +1,162 @@
+package coop.tidewater.migrate.v3.protocol.access;
+
+import coop.tidewater.migrate.v3.protocol.action.PaymentName;
+import coop.tidewater.migrate.v3.protocol.claim.ClaimChange;
+import coop.tidewater.migrate.v3.protocol.poll.Bylaws;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** What an account's keys and trustees can vote for. */
+public sealed interface Motion {
+    Motion WITHDRAW = new Withdraw();
+    Motion HALT = new Halt();
+    Motion LAPSE = new Lapse(OptionalLong.empty());
+
+    void encode(Encoder out);
+
+    /** Whether it leaves the keys and the board as they are. */
+    static boolean isOfMandate(Motion motion) {
+        return motion instanceof Grant
+                || motion instanceof Cancel
+                || motion instanceof Pay
+                || motion instanceof OfClaim
+                || motion instanceof OfBylaws;
+    }
+
+    /** Whether both would have the same paid, however each spells it. */
+    static boolean haveSameTerms(Motion one, Motion other) {
+        return switch (one) {
+            case Grant(Mandate moved) when other instanceof Grant(Mandate asked) -> moved.hasTermsOf(asked);
+            case Pay moved
+            when other instanceof Pay asked ->
+                moved.recipient == asked.recipient
+                        && moved.amount == asked.amount
+                        && PaymentName.same(moved.reference, asked.reference);
+            case OfClaim(ClaimChange moved) when other instanceof OfClaim(ClaimChange asked) -> moved.hasTermsOf(asked);
+            default -> false;
+        };
+    }
+
+    /** Whether it removes a device or a trustee. */
+    static boolean isOfKeys(Motion motion) {
+        return motion instanceof KeepOnly || motion instanceof Revoke;
+    }
+
+    static Motion decode(Decoder in) {
+        int kind = in.octet();
+        return switch (kind) {
+            case 0 -> WITHDRAW;
+            case 1 -> HALT;
+            case 2 -> new KeepOnly(PublicKey.decode(in));
+            case 3 -> new Revoke(PublicKey.decode(in));
+            case 4 -> new Appoint(Board.decode(in));
+            case 5 -> new Grant(Mandate.decode(in));
+            case 6 -> new Cancel(Mandate.decodeName(in));
+            case 7 -> LAPSE;
+            case 8 -> new Pay(in.varint(), in.varint(), Mandate.decodeName(in));
+            case 9 -> new OfClaim(ClaimChange.decode(in));
+            case 10 -> new OfBylaws(Bylaws.decodeIfAny(in));
+            case 11 -> new Lapse(OptionalLong.of(in.varint()));
+            default -> throw new MalformedException("there is no motion of kind " + kind);
+        };
+    }
+
+    /** Takes the voter's votes back. */
+    record Withdraw() implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(0);
+        }
+    }
+
+    /** Locks the account, and objects to every other motion. */
+    record Halt() implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(1);
+        }
+    }
+
+    /** This key, new or not, becomes the account's only one. A member's mandates from other keys are held. */
+    record KeepOnly(PublicKey key) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(2));
+        }
+    }
+
+    /** Removes one of the account's keys, or the trustee who was named with this key. */
+    record Revoke(PublicKey key) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(3));
+        }
+    }
+
+    /** Replaces the board. */
+    record Appoint(Board board) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            board.encode(out.octet(4));
+        }
+    }
+
+    record Grant(Mandate mandate) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            mandate.encode(out.octet(5));
+        }
+    }
+
+    /**
+     * Ends an {@linkplain Access#offered invitation}. Nobody can vote for it.
+     *
+     * @param steward who made the invitation. It is noted since version 3
+     */
+    record Lapse(OptionalLong steward) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            steward.ifPresentOrElse(account -> out.octet(11).varint(account), () -> out.octet(7));
+        }
+    }
+
+    /** A treasury's invoice. It changes no access: the action that carries it pays it. */
+    record Pay(long recipient, long amount, String reference) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(8).varint(recipient).varint(amount).text(reference);
+        }
+    }
+
+    /** What a treasury concedes of a claim. Like {@link Pay}, it is done by the action that carries it. */
+    record OfClaim(ClaimChange change) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            change.encode(out.octet(9));
+        }
+    }
+
+    /** Who elects a treasury's officers, if anybody does. It too is done by the action that carries it. */
+    record OfBylaws(Optional<Bylaws> bylaws) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            Bylaws.encodeIfAny(bylaws, out.octet(10));
+        }
+    }
+
+    /** Ends the mandate with this name. */
+    record Cancel(String name) implements Motion {
+        public Cancel {
+            Mandate.requireName(name);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(6).text(name);
+        }
+    }
+}

@@ -1,0 +1,268 @@
+package coop.tidewater.migrate.v3.protocol.action;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.migrate.v3.protocol.state.Post;
+import coop.tidewater.protocol.crypto.Ed25519Verifier;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.crypto.SignedMessage;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Something that a member asks for, signed. It carries its public key, so whether the signature holds depends on its
+ * bytes alone; whether that key speaks for the signer is decided at the action's place in the order.
+ *
+ * <p>An action is applied at most once because each of a signer's {@linkplain #number() numbers} can be used once. They
+ * may be used in any order, and with gaps.
+ */
+public final class Action implements Transaction {
+    public static final int VERSION = 1;
+    public static final long NO_EXPIRY = 0;
+    public static final long MAX_NUMBER = (1L << 62) - 1;
+
+    private static final String DOMAIN = "commons/action/1";
+    private static final int NETWORK_TAG_BYTES = 4;
+
+    private final byte[] bytes;
+    /** The same array, but for a whole post. */
+    private final byte[] bareBytes;
+
+    private final Hash id;
+    private final long signer;
+    private final PublicKey key;
+    private final long number;
+    private final long expiryMillis;
+    private final Operation operation;
+
+    private Action(byte[] bytes) {
+        var in = new Decoder(bytes);
+        require(in.octet() == VERSION, "an action is not of version " + VERSION);
+        in.skip(NETWORK_TAG_BYTES);
+        this.signer = in.varint();
+        this.key = PublicKey.decode(in);
+        this.number = in.varint();
+        this.expiryMillis = in.varint();
+        int operationStart = in.position();
+        this.operation = Operation.decode(in);
+        in.skip(Signature.BYTES);
+        in.finish();
+        require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
+        this.bytes = bytes;
+        this.bareBytes =
+                operation instanceof Operation.WithPost whole && !whole.post().isBare()
+                        ? with(whole.bare(), operationStart)
+                        : bytes;
+        this.id = Hash.of(bareBytes);
+    }
+
+    private byte[] with(Operation other, int operationStart) {
+        var out = new Encoder(operationStart + 2 * Signature.BYTES).raw(bytes, 0, operationStart);
+        other.encode(out);
+        return out.raw(bytes, bytes.length - Signature.BYTES, Signature.BYTES).toBytes();
+    }
+
+    public static Action sign(Hash network, long signer, SigningKey key, long number, Operation operation) {
+        return sign(network, signer, key, number, NO_EXPIRY, operation);
+    }
+
+    public static Action sign(
+            Hash network, long signer, SigningKey key, long number, long expiryMillis, Operation operation) {
+        return create(network, signer, key.publicKey(), number, expiryMillis, operation, key::sign);
+    }
+
+    /** For a key that is kept elsewhere: {@code sign} is given the message. */
+    public static Action create(
+            Hash network,
+            long signer,
+            PublicKey key,
+            long number,
+            long expiryMillis,
+            Operation operation,
+            Function<byte[], Signature> sign) {
+        var out = new Encoder().octet(VERSION).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
+        key.encode(out.varint(signer));
+        var signed = new Encoder().raw(out.varint(number).varint(expiryMillis).buffer(), 0, out.size());
+        (operation instanceof Operation.WithPost whole ? whole.bare() : operation).encode(signed);
+        operation.encode(out);
+        sign.apply(message(network, signed.buffer(), signed.size())).encode(out);
+        return of(out.toBytes());
+    }
+
+    /**
+     * The highest number that may be used at this block time. It rises by a quarter of a billion a second, so that not
+     * even a thief can use an account's highest numbers and leave its owner none.
+     */
+    public static long highestNumberAt(long timeMillis) {
+        return (1L << 61) + (Math.min(timeMillis, 1L << 43) << 18);
+    }
+
+    /** Reads an action and keeps the array. It checks the form, not the signature. */
+    public static Action of(byte[] bytes) {
+        return new Action(bytes);
+    }
+
+    /** Reads an action behind its length. */
+    public static Action decode(Decoder in) {
+        return of(in.bytes(Item.MAX_BYTES));
+    }
+
+    public void encode(Encoder out) {
+        out.bytes(bytes);
+    }
+
+    /** Whether it names this network. The tag is only there for a clear error; the signature covers the whole id. */
+    public boolean isFor(Hash network) {
+        return ByteBuffer.wrap(bytes).getInt(1) == (int) (network.first() >>> Integer.SIZE);
+    }
+
+    /** Whether it may be put in an event: it is signed, and nobody has stripped a post of its body. */
+    public boolean verifies(Hash network) {
+        return !lacksItsBody() && isSigned(network);
+    }
+
+    public boolean lacksItsBody() {
+        return operation instanceof Operation.WithPost carrier && carrier.post().isBare();
+    }
+
+    /** As a block holds it: a post without its body. Not a copy: never change it. */
+    public byte[] bareBytes() {
+        return bareBytes;
+    }
+
+    /** The length with which it travels, whichever form this is. */
+    public int wholeLength() {
+        return operation instanceof Operation.WithPost carrier
+                ? bareBytes.length
+                        - Hash.BYTES
+                        + Post.SALT_BYTES
+                        + carrier.post().textBytes()
+                : bytes.length;
+    }
+
+    /** Whether its signature holds, and so does that of any new key in it. */
+    public boolean isSigned(Hash network) {
+        return isFor(network) && signedMessage(network).holds() && provesAnyNewKey();
+    }
+
+    /** For each, whether it {@link #isSigned}. */
+    public static boolean[] areSigned(List<Action> actions, Hash network, Ed25519Verifier verifier) {
+        var messages = new ArrayList<SignedMessage>(actions.size());
+        actions.forEach(action -> messages.add(action.signedMessage(network)));
+        boolean[] verdicts = verifier.verify(messages);
+        for (int index = 0; index < verdicts.length; index++) {
+            Action action = actions.get(index);
+            verdicts[index] = verdicts[index] && action.isFor(network) && action.provesAnyNewKey();
+        }
+        return verdicts;
+    }
+
+    /** For each, whether it {@link #verifies}. */
+    public static boolean[] verifyAll(List<Action> actions, Hash network, Ed25519Verifier verifier) {
+        boolean[] verdicts = areSigned(actions, network, verifier);
+        for (int index = 0; index < verdicts.length; index++) {
+            verdicts[index] &= !actions.get(index).lacksItsBody();
+        }
+        return verdicts;
+    }
+
+    /** Pulls these into the processor's cache, all at once. They were mostly read on another thread, some rounds ago. */
+    public static void prefetch(List<Action> actions) {
+        long sum = 0;
+        for (int index = 0; index < actions.size(); index++) {
+            Action action = actions.get(index);
+            byte[] bare = action.bareBytes;
+            sum += action.id.fourth() + bare[Signature.BYTES] + bare[bare.length - 1];
+        }
+        if (sum == Long.MIN_VALUE) {
+            Thread.onSpinWait(); // So that the compiler cannot drop the reads.
+        }
+    }
+
+    private SignedMessage signedMessage(Hash network) {
+        int signedBytes = bareBytes.length - Signature.BYTES;
+        var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
+        return new SignedMessage(key, message(network, bareBytes, signedBytes), signature);
+    }
+
+    private boolean provesAnyNewKey() {
+        return !(operation instanceof Operation.WithNewKey bringing) || bringing.provesPossession(signer);
+    }
+
+    private static byte[] message(Hash network, byte[] content, int length) {
+        var out = new Encoder(1 + DOMAIN.length() + Hash.BYTES + length).text(DOMAIN);
+        network.encode(out);
+        return out.raw(content, 0, length).toBytes();
+    }
+
+    /** The hash of all of its {@linkplain #bareBytes() bare} bytes, signature included. */
+    @Override
+    public Hash id() {
+        return id;
+    }
+
+    /** The number of the account that it acts for. */
+    public long signer() {
+        return signer;
+    }
+
+    public PublicKey key() {
+        return key;
+    }
+
+    public long number() {
+        return number;
+    }
+
+    /** The latest block time at which it may be applied, or {@link #NO_EXPIRY}. */
+    public long expiryMillis() {
+        return expiryMillis;
+    }
+
+    public boolean hasExpiredAt(long timeMillis) {
+        return expiryMillis != NO_EXPIRY && timeMillis > expiryMillis;
+    }
+
+    @Override
+    public Optional<Operation.Credit> credit() {
+        return operation.credit(signer);
+    }
+
+    public Operation operation() {
+        return operation;
+    }
+
+    @Override
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public Item toItem() {
+        return new Item(bytes);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Action action && id.equals(action.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "action " + number + " of account " + signer + ": " + operation;
+    }
+}

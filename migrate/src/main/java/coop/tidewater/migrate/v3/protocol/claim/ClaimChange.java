@@ -1,0 +1,103 @@
+package coop.tidewater.migrate.v3.protocol.claim;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.migrate.v3.protocol.access.Mandate;
+import coop.tidewater.migrate.v3.protocol.action.Operation;
+import coop.tidewater.migrate.v3.protocol.action.PaymentName;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+
+/**
+ * All that one party can do to a claim, but pay it. Each says how the claim is to stand, so none does more if it is repeated.
+ *
+ * @param party the other account
+ * @param slot as in {@link ClaimKey}
+ * @param amount the claim's; or how much of it is forgiven in all
+ * @param dueDay of a new invoice, counted from 1970; 0 for the day on which it is made
+ */
+public record ClaimChange(Deed deed, long party, String name, long slot, long amount, long dueDay) {
+    public enum Deed {
+        BILL,
+        ACCEPT,
+        DECLINE,
+        FORGIVE,
+        REFUND;
+
+        /** Whether it gives up or owns up to anything, and so takes a quorum of a treasury's officers. */
+        public boolean concedes() {
+            return this != BILL && this != DECLINE;
+        }
+    }
+
+    public ClaimChange {
+        Mandate.requireName(name);
+        require(amount > 0, "a claim's amount is above zero");
+        require(
+                dueDay >= 0 && dueDay <= (deed == Deed.BILL ? Claim.LAST_DAY : 0),
+                "an invoice is due from 1970 to 9999");
+        require(
+                party >= (deed == Deed.BILL || deed == Deed.FORGIVE ? ClaimKey.ANYBODY : 0)
+                        && party < Integer.MAX_VALUE,
+                "that needs the other party's account");
+        require(
+                deed == Deed.FORGIVE ? slot >= 0 : slot == (deed == Deed.REFUND ? ClaimKey.REFUND : ClaimKey.INVOICE),
+                "that cannot be done to that kind of claim");
+        require(
+                deed != Deed.BILL
+                        || (!PaymentName.fold(name).isEmpty()
+                                && name.getBytes(UTF_8).length <= Operation.Transfer.MAX_REFERENCE_BYTES),
+                "an invoice needs a name of at most 64 bytes, by which it is paid");
+    }
+
+    /** @param debtor or {@link ClaimKey#ANYBODY} */
+    public static ClaimChange bill(long debtor, String name, long amount, long dueDay) {
+        return new ClaimChange(Deed.BILL, debtor, name, ClaimKey.INVOICE, amount, dueDay);
+    }
+
+    public static ClaimChange accept(long creditor, String name, long amount) {
+        return new ClaimChange(Deed.ACCEPT, creditor, name, ClaimKey.INVOICE, amount, 0);
+    }
+
+    public static ClaimChange decline(long creditor, String name, long amount) {
+        return new ClaimChange(Deed.DECLINE, creditor, name, ClaimKey.INVOICE, amount, 0);
+    }
+
+    public static ClaimChange forgive(long debtor, String name, long slot, long inAll) {
+        return new ClaimChange(Deed.FORGIVE, debtor, name, slot, inAll, 0);
+    }
+
+    /** The signer then owes so much, of what that customer's invoice has been paid. */
+    public static ClaimChange refund(long customer, String invoice, long inAll) {
+        return new ClaimChange(Deed.REFUND, customer, invoice, ClaimKey.REFUND, inAll, 0);
+    }
+
+    /** In the tree of whoever makes the change. */
+    public ClaimKey key() {
+        return ClaimKey.of(party, name, slot);
+    }
+
+    public boolean hasTermsOf(ClaimChange other) {
+        return deed == other.deed && amount == other.amount && key().equals(other.key());
+    }
+
+    public static ClaimChange decode(Decoder in) {
+        return new ClaimChange(
+                in.choice(Deed.values()),
+                in.varint() - 1,
+                Mandate.decodeName(in),
+                in.varint(),
+                in.varint(),
+                in.varint());
+    }
+
+    public void encode(Encoder out) {
+        out.choice(deed)
+                .varint(party + 1)
+                .text(name)
+                .varint(slot)
+                .varint(amount)
+                .varint(dueDay);
+    }
+}

@@ -1,0 +1,114 @@
+package coop.tidewater.migrate.v3.protocol.poll;
+
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A question and its tally, which is final in any block from the closing time on.
+ *
+ * @param convener who opened it, and answers for its memory and that of its ballots
+ * @param voters how many are on its roll
+ * @param quorum how many ballots it needs to be valid
+ */
+public record Poll(
+        long convener,
+        long roll,
+        long voters,
+        Question question,
+        long quorum,
+        long closesMillis,
+        Optional<Contest> election,
+        Count count) {
+    /** The longest that a question is open. */
+    public static final Duration MAX_LENGTH = Duration.ofDays(366);
+
+    /** For so long after it closes, an election that is won can be seated. */
+    public static final Duration SEATING = Duration.ofDays(14);
+
+    /** For so long after it closes, nobody can clear its ballots from the state. */
+    public static final Duration KEPT = Duration.ofDays(400);
+
+    /** What an election decides, and the treasury's {@link Constitution} when it was called. */
+    public record Contest(Slate slate, Bylaws bylaws, long term) {}
+
+    /**
+     * @param votes for each option
+     * @param isClearing whether its ballots are being taken out of the state
+     */
+    public record Count(long ballots, List<Long> votes, boolean isClearing) {
+        public static Count noneFor(Question question) {
+            return new Count(0, Collections.nCopies(question.options().size(), 0L), false);
+        }
+    }
+
+    public boolean isOpenAt(long timeMillis) {
+        return timeMillis < closesMillis;
+    }
+
+    public boolean hasQuorum() {
+        return count.ballots >= quorum;
+    }
+
+    /** Abstentions count against a slate, or one voter could elect it. */
+    public boolean isWonAt(long timeMillis) {
+        return election.isPresent()
+                && !isOpenAt(timeMillis)
+                && hasQuorum()
+                && 2 * count.votes.getFirst() > count.ballots;
+    }
+
+    public long seatingEndsMillis() {
+        return closesMillis + SEATING.toMillis();
+    }
+
+    public long keptUntilMillis() {
+        return closesMillis + (count.ballots == 0 ? 0 : KEPT.toMillis());
+    }
+
+    /** @param times 1 to count the ballot, or -1 to take it back */
+    public Poll counting(BallotPaper ballot, int times) {
+        var votes = new ArrayList<>(count.votes);
+        ballot.choices().forEach(choice -> votes.set(choice, votes.get(choice) + times));
+        return with(new Count(count.ballots + times, votes, false));
+    }
+
+    public Poll clearing() {
+        return with(new Count(count.ballots, count.votes, true));
+    }
+
+    private Poll with(Count changed) {
+        return new Poll(convener, roll, voters, question, quorum, closesMillis, election, changed);
+    }
+
+    public static Poll decode(Decoder in) {
+        return new Poll(
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                Question.decode(in),
+                in.varint(),
+                in.varint(),
+                in.flag()
+                        ? Optional.of(new Contest(Slate.decode(in), Bylaws.decode(in), in.varint()))
+                        : Optional.empty(),
+                new Count(in.varint(), in.list(Question.MAX_OPTIONS, Decoder::varint), in.flag()));
+    }
+
+    public void encode(Encoder out) {
+        question.encode(out.varint(convener).varint(roll).varint(voters));
+        out.varint(quorum).varint(closesMillis).flag(election.isPresent());
+        election.ifPresent(contest -> {
+            contest.slate.encode(out);
+            contest.bylaws.encode(out);
+            out.varint(contest.term);
+        });
+        out.varint(count.ballots)
+                .list(count.votes, (votes, into) -> into.varint(votes))
+                .flag(count.isClearing);
+    }
+}

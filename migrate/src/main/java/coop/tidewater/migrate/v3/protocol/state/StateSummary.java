@@ -1,0 +1,104 @@
+package coop.tidewater.migrate.v3.protocol.state;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The top of the state. A record is absent exactly if its number is not below its table's count.
+ *
+ * @param extents by {@linkplain StateTable table}. Beyond the first eight they end with the last that has a record, so that a new table
+ *     changes no root until it is used
+ * @param releasedVolumes how many volumes of posts are wholly released, so that a snapshot has only their roots
+ */
+public record StateSummary(List<Extent> extents, long releasedVolumes) {
+    private static final String DOMAIN = "commons/state/1";
+    private static final int FIRST_TABLES = 8;
+    private static final int MAX_LATER_TABLES = 56;
+    /** In place of the count of accounts, of which every state has some. */
+    private static final int LATER_TABLES_FOLLOW = 0;
+
+    public record Extent(long count, Hash root) {
+        public static final Extent EMPTY = new Extent(0, Merkle.EMPTY_ROOT);
+
+        public static Extent decode(Decoder in) {
+            return new Extent(in.varint(), Hash.decode(in));
+        }
+
+        public void encode(Encoder out) {
+            root.encode(out.varint(count));
+        }
+    }
+
+    public StateSummary {
+        while (extents.size() > FIRST_TABLES && extents.getLast().count == 0) {
+            extents = extents.subList(0, extents.size() - 1);
+        }
+    }
+
+    /** Asks for each table's extent once, in order. */
+    public static StateSummary of(Function<StateTable<?>, Extent> extentOf, long releasedVolumes) {
+        return new StateSummary(StateTable.ALL.stream().map(extentOf).toList(), releasedVolumes);
+    }
+
+    public Extent extentOf(StateTable<?> table) {
+        return table.number() < extents.size() ? extents.get(table.number()) : Extent.EMPTY;
+    }
+
+    public Extent accounts() {
+        return extentOf(StateTable.ACCOUNTS);
+    }
+
+    public Extent spaces() {
+        return extentOf(StateTable.SPACES);
+    }
+
+    public Extent posts() {
+        return extentOf(StateTable.POSTS);
+    }
+
+    public Extent coops() {
+        return extentOf(StateTable.COOPS);
+    }
+
+    public Extent erasures() {
+        return extentOf(StateTable.ERASURES);
+    }
+
+    /** A block's state root. */
+    public Hash root() {
+        var out = new Encoder(288).text(DOMAIN);
+        encode(out);
+        return Hash.of(out);
+    }
+
+    public static StateSummary decode(Decoder in) {
+        long accountCount = in.varint();
+        List<Extent> later = List.of();
+        if (accountCount == LATER_TABLES_FOLLOW) {
+            later = in.list(MAX_LATER_TABLES, Extent::decode);
+            accountCount = in.varint();
+            require(accountCount > 0 && !later.isEmpty() && later.getLast().count > 0, "a summary is padded");
+        }
+        var extents = new ArrayList<>(List.of(new Extent(accountCount, Hash.decode(in))));
+        while (extents.size() < FIRST_TABLES) {
+            extents.add(Extent.decode(in));
+        }
+        extents.addAll(later);
+        return new StateSummary(List.copyOf(extents), in.varint());
+    }
+
+    public void encode(Encoder out) {
+        if (extents.size() > FIRST_TABLES) {
+            out.varint(LATER_TABLES_FOLLOW).list(extents.subList(FIRST_TABLES, extents.size()), Extent::encode);
+        }
+        extents.subList(0, FIRST_TABLES).forEach(extent -> extent.encode(out));
+        out.varint(releasedVolumes);
+    }
+}

@@ -1,0 +1,217 @@
+package coop.tidewater.migrate.v3.protocol.tree;
+
+import coop.tidewater.migrate.v3.protocol.access.Office;
+import coop.tidewater.migrate.v3.protocol.access.Tenancy;
+import coop.tidewater.migrate.v3.protocol.claim.Claim;
+import coop.tidewater.migrate.v3.protocol.claim.ClaimKey;
+import coop.tidewater.migrate.v3.protocol.poll.BallotPaper;
+import coop.tidewater.migrate.v3.protocol.poll.Constitution;
+import coop.tidewater.migrate.v3.protocol.poll.Poll;
+import coop.tidewater.migrate.v3.protocol.poll.PollKey;
+import coop.tidewater.migrate.v3.protocol.poll.Roll;
+import coop.tidewater.migrate.v3.protocol.poll.RollPage;
+import coop.tidewater.migrate.v3.protocol.records.SpaceRecord;
+import coop.tidewater.migrate.v3.protocol.state.CreditLine;
+import coop.tidewater.migrate.v3.protocol.state.DroppedRequests;
+import coop.tidewater.migrate.v3.protocol.state.Listing;
+import coop.tidewater.migrate.v3.protocol.state.PaidRequests;
+import coop.tidewater.migrate.v3.protocol.state.Restart;
+import coop.tidewater.migrate.v3.protocol.state.Role;
+import coop.tidewater.migrate.v3.protocol.state.Roles;
+import coop.tidewater.migrate.v3.protocol.state.RunRecord;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.state.Owner;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sort.Format;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * All that the owners' trees hold. A proof shows whole pages, so an entry belongs in the tree of an owner whose readers may all see it. What two
+ * parties must each prove is in both of their trees.
+ */
+public final class Sorts {
+    /** One entry, with those for which the account's record has no room. */
+    public static final Sort<Boolean, Roles> MORE_ROLES = new Sort<>(
+            1, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(in -> Roles.decode(in, false), Roles::encode));
+    /** The monthly payments to the account, by payer. Anybody can set one up. */
+    public static final Sort<Long, List<Tenancy>> TENANTS =
+            byNumber(2, Owner.Kind.ACCOUNT, Tenancy::decodeAll, Tenancy::encodeAll);
+    /** Those from whom it has collected, for as long as they have a monthly payment to it or owe a month. Only their rents are its claims. */
+    public static final Sort<Long, Boolean> ACCEPTED_TENANTS =
+            new Sort<>(30, Owner.Kind.ACCOUNT, Format.NUMBER, Format.NOTHING);
+    /** The accounts that name it as a guardian or an officer. */
+    public static final Sort<Long, Office> WARDS = byNumber(3, Owner.Kind.ACCOUNT, Office::decode, Office::encode);
+
+    public static final Sort<RunRecord.Key, RunRecord> RUNS = new Sort<>(
+            4,
+            Owner.Kind.ACCOUNT,
+            new Format<>(RunRecord.Key::decode, RunRecord.Key::encode),
+            new Format<>(RunRecord::decode, RunRecord::encode));
+    /** One entry, about those of the next sort. */
+    public static final Sort<Boolean, PaidRequests> REQUESTS_SUMMARY =
+            new Sort<>(5, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(PaidRequests::decode, PaidRequests::encode));
+    /** Those that it has paid, by {@linkplain PaidRequests#markOf mark}. */
+    public static final Sort<Long, PaidRequests.Entry> REQUESTS = new Sort<>(
+            6,
+            Owner.Kind.ACCOUNT,
+            new Format<>(Decoder::fixed64, (mark, out) -> out.fixed64(mark)),
+            new Format<>(PaidRequests.Entry::decode, PaidRequests.Entry::encode));
+
+    /** Once it has had no room for a mark. The key says whether they are those of rows. */
+    public static final Sort<Boolean, DroppedRequests> DROPPED_REQUESTS = new Sort<>(
+            7,
+            Owner.Kind.ACCOUNT,
+            new Format<>(Decoder::flag, (byRow, out) -> out.flag(byRow)),
+            new Format<>(DroppedRequests::decode, DroppedRequests::encode));
+
+    /** The accounts that may read it, each with the key that named it. That ends when the key leaves, since it may have been a thief's. */
+    public static final Sort<Long, PublicKey> READERS =
+            byNumber(48, Owner.Kind.ACCOUNT, PublicKey::decode, PublicKey::encode);
+
+    /** By sender, the post of their newest share of the keys to sealed references. */
+    public static final Sort<Long, Long> SHARED_REFERENCES =
+            new Sort<>(80, Owner.Kind.ACCOUNT, Format.NUMBER, Format.NUMBER);
+
+    /** Those that a steward has set, by account. They are not in the co-op's tree, which every member may read. */
+    public static final Sort<Long, CreditLine> CREDIT_LINES =
+            byNumber(25, Owner.Kind.ACCOUNT, CreditLine::decode, CreditLine::encode);
+
+    /** The open claims that the account has on others. */
+    public static final Sort<ClaimKey, Claim> CLAIMS = ofClaims(32);
+
+    /** The open claims on it that it has agreed to. */
+    public static final Sort<ClaimKey, Claim> DEBTS = ofClaims(33);
+
+    /** The other invoices to it. They lie apart, so that no stranger can bury its debts under them. */
+    public static final Sort<ClaimKey, Claim> OFFERS = ofClaims(34);
+
+    /** Its invoices, and the refunds to it, that have ended. They stop a repeat. */
+    public static final Sort<ClaimKey, Claim> SETTLED = ofClaims(35);
+
+    /** By landlord and name, the last month of a rent that has bounced, or was over when it was held, if its claim had no room. */
+    public static final Sort<ClaimKey, Long> OWED_THROUGH = ofMonths(36);
+
+    /** The same in the landlord's tree, by tenant and name. */
+    public static final Sort<ClaimKey, Long> CLAIMED_THROUGH = ofMonths(37);
+
+    /** By account. Moderators and admins are among them. */
+    public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
+    /** By account, with the admins. */
+    public static final Sort<Long, Role> MODERATORS = byNumber(17, Owner.Kind.SPACE, Role::decode, Role::encode);
+    /** Its bans, and the invitations that their guests' accounts do not show. */
+    public static final Sort<Long, Listing> LISTINGS = byNumber(18, Owner.Kind.SPACE, Listing::decode, Listing::encode);
+
+    /** One entry in a space by invitation. Without it, the tree's hash would confirm a guess at the members. */
+    public static final Sort<Boolean, Hash> SALT =
+            new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
+
+    /** One entry: how many rolls and polls the space has had. No number is given twice. */
+    public static final Sort<Boolean, Long> POLL_COUNT =
+            new Sort<>(64, Owner.Kind.SPACE, Format.NOTHING, Format.NUMBER);
+
+    public static final Sort<Long, Roll> ROLLS = byNumber(65, Owner.Kind.SPACE, Roll::decode, Roll::encode);
+
+    public static final Sort<Long, Poll> POLLS = byNumber(66, Owner.Kind.SPACE, Poll::decode, Poll::encode);
+
+    /** By treasury, for those whose officers are elected in the space. */
+    public static final Sort<Long, Constitution> BYLAWS =
+            byNumber(67, Owner.Kind.SPACE, Constitution::decode, Constitution::encode);
+
+    public static final Sort<PollKey, RollPage> VOTERS = ofPolls(68, new Format<>(RollPage::decode, RollPage::encode));
+
+    public static final Sort<PollKey, BallotPaper> BALLOTS =
+            ofPolls(69, new Format<>(BallotPaper::decode, BallotPaper::encode));
+
+    /** One entry in a treasury's tree, so that it has only one set of bylaws. */
+    public static final Sort<Boolean, Constitution> CONSTITUTION = new Sort<>(
+            70, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(Constitution::decode, Constitution::encode));
+
+    /** One entry: the last version that the space's records were given. */
+    public static final Sort<Boolean, Long> LAST_VERSION =
+            new Sort<>(72, Owner.Kind.SPACE, Format.NOTHING, Format.NUMBER);
+
+    /** Those that have expired are among them, until they are deleted. */
+    public static final Sort<String, SpaceRecord> RECORDS =
+            new Sort<>(73, Owner.Kind.SPACE, Format.TEXT, new Format<>(SpaceRecord::decode, SpaceRecord::encode));
+
+    /** A co-op's. */
+    public static final Sort<Long, Boolean> ACCOUNTS = new Sort<>(24, Owner.Kind.COOP, Format.NUMBER, Format.NOTHING);
+
+    /** By height, in the tree of co-op 0. */
+    public static final Sort<Long, Restart> RESTARTS = byNumber(96, Owner.Kind.COOP, Restart::decode, Restart::encode);
+
+    /** By a restart's height, if the space has numbered anything soon after that. */
+    public static final Sort<Long, Restart.InSpace> AT_RESTARTS =
+            byNumber(97, Owner.Kind.SPACE, Restart.InSpace::decode, Restart.InSpace::encode);
+
+    private static final List<Sort<?, ?>> ALL = List.of(
+            MORE_ROLES,
+            TENANTS,
+            ACCEPTED_TENANTS,
+            CLAIMS,
+            DEBTS,
+            OFFERS,
+            SETTLED,
+            OWED_THROUGH,
+            CLAIMED_THROUGH,
+            WARDS,
+            RUNS,
+            REQUESTS_SUMMARY,
+            REQUESTS,
+            DROPPED_REQUESTS,
+            READERS,
+            SHARED_REFERENCES,
+            CREDIT_LINES,
+            MEMBERS,
+            MODERATORS,
+            LISTINGS,
+            SALT,
+            POLL_COUNT,
+            ROLLS,
+            POLLS,
+            BYLAWS,
+            VOTERS,
+            BALLOTS,
+            CONSTITUTION,
+            LAST_VERSION,
+            RECORDS,
+            RESTARTS,
+            AT_RESTARTS,
+            ACCOUNTS);
+
+    private Sorts() {}
+
+    public static Sort<?, ?> withTag(int tag) {
+        return ALL.stream()
+                .filter(sort -> sort.tag() == tag)
+                .findFirst()
+                .orElseThrow(() -> new MalformedException("there is no sort of entry with the tag " + tag));
+    }
+
+    private static Sort<ClaimKey, Claim> ofClaims(int tag) {
+        return new Sort<>(
+                tag,
+                Owner.Kind.ACCOUNT,
+                new Format<>(ClaimKey::decode, ClaimKey::encode),
+                new Format<>(Claim::decode, Claim::encode));
+    }
+
+    private static Sort<ClaimKey, Long> ofMonths(int tag) {
+        return new Sort<>(tag, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
+    }
+
+    private static <V> Sort<PollKey, V> ofPolls(int tag, Format<V> values) {
+        return new Sort<>(tag, Owner.Kind.SPACE, new Format<>(PollKey::decode, PollKey::encode), values);
+    }
+
+    private static <V> Sort<Long, V> byNumber(
+            int tag, Owner.Kind ownerKind, Function<Decoder, V> decode, BiConsumer<V, Encoder> encode) {
+        return new Sort<>(tag, ownerKind, Format.NUMBER, new Format<>(decode, encode));
+    }
+}
