@@ -1,10 +1,16 @@
 package coop.tidewater.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.Prices;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.execution.Applied;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.genesis.Founding;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
@@ -99,7 +105,7 @@ final class Town {
         this.genesis = found(founding, 4, Genesis.Discipline.STANDARD);
     }
 
-    /** One that is founded in that version of the protocol. */
+    /** One that is founded in that version of the protocol. An earlier one runs its frozen rules, until it is {@linkplain #upgrade upgraded}. */
     static Town inVersion(int version) {
         return inVersion(version, (_, member) -> member);
     }
@@ -331,6 +337,12 @@ final class Town {
                 .verdict();
     }
 
+    /** Votes for the newest version, and makes its first block. What follows runs under the live rules. */
+    void upgrade(Ledger ledger) {
+        assertThat(vote(ledger, new Change.Upgrade(Version.newest(), 0))).isEqualTo(Verdict.DONE);
+        order(ledger);
+    }
+
     /** Empty if it took no position. */
     Optional<Verdict> attempt(Ledger ledger, long signer, SigningKey key, Operation operation) {
         Receipts receipts = order(ledger, action(signer, key, operation));
@@ -396,13 +408,11 @@ final class Town {
 
     /** The live rules by themselves, for a block at the present time. */
     LedgerRules rulesOver(Records records, long height) {
-        var last = new BlockHeader(
-                height - 1,
-                0,
-                0,
-                0,
-                0,
-                nowMillis(),
+        return rulesOver(records, height, 0, nowMillis());
+    }
+
+    LedgerRules rulesOver(Records records, long height, long afterPosition, long afterMillis) {
+        var last = new BlockHeader(height - 1, 0, 0, afterPosition, 0, afterMillis,
                 Hash.ZERO,
                 Hash.ZERO,
                 Hash.ZERO,

@@ -1,14 +1,14 @@
 package coop.tidewater.migrate.v3;
 
-import coop.tidewater.ledger.CheckedEvent;
-import coop.tidewater.ledger.RoundTouches;
-import coop.tidewater.ledger.Rulebook;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.execution.RoundTouches;
+import coop.tidewater.ledger.execution.Rulebook;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.BlockRules;
 import coop.tidewater.ledger.rules.CertifiedRecords;
-import coop.tidewater.ledger.rules.QuotaCheck;
+import coop.tidewater.ledger.rules.quotas.QuotaCheck;
 import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.TouchRation;
+import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.ledger.rules.Touches.Touch;
 import coop.tidewater.migrate.v3.ledger.RoundTouches.Carried;
 import coop.tidewater.migrate.v3.ledger.rules.Charge;
