@@ -87,7 +87,7 @@ final class Mutants {
             long count = 0;
             for (Path file : Sources.PRODUCT) {
                 // Version 1's frozen classes have the names of live ones.
-                if (file.endsWith(name + ".java") && !file.toString().contains("/migrate/v1/")) {
+                if (file.endsWith(name + ".java") && !file.toString().matches(".*/migrate/v\\d/.*")) {
                     String source = edited.getOrDefault(file, Sources.read(file));
                     for (MatchResult at : pattern.matcher(source).results().toList()) {
                         edited.put(file, source.substring(0, at.start()) + replacement + source.substring(at.end()));

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.execution.Rulebook;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedPosts;
@@ -10,10 +9,10 @@ import coop.tidewater.ledger.blocks.Toll;
 import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.execution.RoundActions;
+import coop.tidewater.ledger.execution.Rulebook;
 import coop.tidewater.ledger.lines.ArchivedLines;
 import coop.tidewater.ledger.lines.LineSource;
 import coop.tidewater.ledger.rules.quotas.QuotaCheck;
-import coop.tidewater.ledger.rules.quotas.Charge;
 import coop.tidewater.ledger.snapshot.Backfill;
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.ledger.snapshot.LeanBody;

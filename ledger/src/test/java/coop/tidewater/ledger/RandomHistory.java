@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.quotas.Charge;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
@@ -56,7 +55,15 @@ final class RandomHistory {
         this.random = new Random(seed);
         for (int height = 1; height <= blocks; height++) {
             town.pass(random.nextInt(100));
-            LedgerRules rules = town.rulesOver(naive, height, steps.stream().mapToLong(past -> new BlockBody(List.of(), past.entries).leaves().size()).sum(), steps.isEmpty() ? town.genesis.timeMillis() : steps.getLast().timeMillis);
+            LedgerRules rules = town.rulesOver(
+                    naive,
+                    height,
+                    steps.stream()
+                            .mapToLong(past -> new BlockBody(List.of(), past.entries)
+                                    .leaves()
+                                    .size())
+                            .sum(),
+                    steps.isEmpty() ? town.genesis.timeMillis() : steps.getLast().timeMillis);
             var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
             for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
                 Action action =

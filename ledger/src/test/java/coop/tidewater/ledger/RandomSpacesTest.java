@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.rules.LedgerRules;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.ledger.rules.VersionEnds;
-import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;

@@ -1,15 +1,15 @@
 package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import coop.tidewater.ledger.rules.BlockContext;
-import coop.tidewater.ledger.rules.LedgerRules;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.VersionEnds;
+
 import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.genesis.Founding;
+import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.ledger.rules.LedgerRules;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.Genesis;
@@ -412,7 +412,13 @@ final class Town {
     }
 
     LedgerRules rulesOver(Records records, long height, long afterPosition, long afterMillis) {
-        var last = new BlockHeader(height - 1, 0, 0, afterPosition, 0, afterMillis,
+        var last = new BlockHeader(
+                height - 1,
+                0,
+                0,
+                afterPosition,
+                0,
+                afterMillis,
                 Hash.ZERO,
                 Hash.ZERO,
                 Hash.ZERO,

@@ -22,11 +22,14 @@ class VersionSwitchTest {
         Town town = Town.inVersion(Version.SECOND);
         Ledger ledger = town.open();
         var upgrade = new Change.Upgrade(version, 0);
-        long proposal = town.perform(ledger, Town.operator(0), new Operation.Propose(upgrade)).created().orElseThrow();
+        long proposal = town.perform(ledger, Town.operator(0), new Operation.Propose(upgrade))
+                .created()
+                .orElseThrow();
         town.perform(ledger, Town.operator(1), new Operation.Approve(proposal, upgrade));
         town.perform(ledger, Town.operator(2), new Operation.Approve(proposal, upgrade));
 
-        Receipts last = town.order(ledger, town.action(Town.operator(0), new Operation.Enact(proposal, upgrade)), town.action(1, REMOVAL));
+        Receipts last = town.order(
+                ledger, town.action(Town.operator(0), new Operation.Enact(proposal, upgrade)), town.action(1, REMOVAL));
 
         assertThat(last.outcome(0).verdict()).isEqualTo(Verdict.DONE);
         assertThat(last.outcome(1).verdict()).isEqualTo(Verdict.NO_SUCH_ACCOUNT);

@@ -26,7 +26,7 @@ public final class Version {
 
     /** Networks are founded in it. A method, so that no other class has the number compiled into it. */
     public static int newest() {
-        return FOURTH;
+        return 4;
     }
 
     /** Whether its blocks are only read and verified, and no longer made or run by a node. */

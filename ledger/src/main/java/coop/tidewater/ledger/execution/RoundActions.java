@@ -1,10 +1,8 @@
 package coop.tidewater.ledger.execution;
 
 import coop.tidewater.ledger.rules.BlockContext;
-import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
-import coop.tidewater.ledger.rules.spaces.LateBallots;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;

@@ -5,7 +5,6 @@ import coop.tidewater.ledger.rules.payments.ClaimRules;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.ledger.rules.spaces.PollTouches;
 import coop.tidewater.ledger.rules.spaces.RecordRules;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;

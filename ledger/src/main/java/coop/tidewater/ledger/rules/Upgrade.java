@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.rules;
 
 import coop.tidewater.ledger.rules.quotas.Meter;
+
 /**
  * Turns the state that frozen rules have left into one for these, before the actions of the first block after the upgrade. It changes
  * records as any rule does, so it is certified, saved, replayed and audited with that block.

@@ -8,7 +8,6 @@ import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.EndedRents;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Mandate;
@@ -41,7 +40,8 @@ public final class AccessRules {
     private final EndedRents endedRents;
     private int settled;
 
-    public AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
+    public AccessRules(
+            Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
         this.endedRents = new EndedRents(trees, claims, electorate.timeMillis());
         this.lists = new AccessLists(trees);
         this.records = records;

@@ -8,7 +8,6 @@ import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.rules.spaces.Memberships;
 import coop.tidewater.ledger.rules.spaces.PollBook;
 import coop.tidewater.ledger.rules.spaces.RollRules;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;

@@ -1,7 +1,6 @@
 package coop.tidewater.ledger.rules.access;
 
 import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.state.Account;
 import java.time.Duration;

@@ -5,7 +5,6 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.Sanctions;
 import coop.tidewater.ledger.rules.payments.CreditRules;
 import coop.tidewater.ledger.rules.quotas.Meter;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Budget;

@@ -6,7 +6,6 @@ import coop.tidewater.ledger.rules.TwinRents;
 import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.SealedTransfer;

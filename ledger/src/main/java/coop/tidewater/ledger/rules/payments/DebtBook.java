@@ -4,7 +4,6 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.TwinRents;
 import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;

@@ -3,7 +3,6 @@ package coop.tidewater.ledger.rules.payments;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.TwinRents;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;

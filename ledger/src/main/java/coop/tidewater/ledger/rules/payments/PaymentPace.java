@@ -1,7 +1,6 @@
 package coop.tidewater.ledger.rules.payments;
 
 import coop.tidewater.ledger.rules.quotas.BlockRoom;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.RunId;
 
 /**

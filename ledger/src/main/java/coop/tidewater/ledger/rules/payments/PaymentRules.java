@@ -3,7 +3,6 @@ package coop.tidewater.ledger.rules.payments;
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.AccessRules;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;

@@ -4,7 +4,6 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.state.Account;

@@ -3,7 +3,6 @@ package coop.tidewater.ledger.rules.quotas;
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.quota.Unarchived;
