@@ -86,8 +86,9 @@ final class Mutants {
                     .collect(joining("\\s*")));
             long count = 0;
             for (Path file : Sources.PRODUCT) {
-                // Version 1's frozen classes have the names of live ones.
-                if (file.endsWith(name + ".java") && !file.toString().matches(".*/migrate/v\\d/.*")) {
+                // Frozen classes have the names of live ones, so a mutant names one by its path.
+                if (file.endsWith(name + ".java")
+                        && (name.startsWith("migrate/") || !file.toString().matches(".*/migrate/v\\d/.*"))) {
                     String source = edited.getOrDefault(file, Sources.read(file));
                     for (MatchResult at : pattern.matcher(source).results().toList()) {
                         edited.put(file, source.substring(0, at.start()) + replacement + source.substring(at.end()));
