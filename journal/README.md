@@ -344,6 +344,10 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [870](870-a-manual-instead-of-a-notebook.md) A manual instead of a notebook
 - [875](875-a-first-day-with-the-manual.md) A first day with the manual
 
+## Version 4
+
+- [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
+
 ## Bugs
 
 One entry for each, by its id. Those that are still open are in the README's [known issues](../README.md#known-issues).
