@@ -35,7 +35,8 @@ test("what version 3's page and library have stored still opens, and each unsent
     await expect(alice.log.locator(".errand", { hasText: done })).toContainText("Saved");
   await expect(alice.balance).toHaveText("548 credits");
   await expect(alice.statement.filter({ hasText: "Bread" })).toContainText("Bob's Bakery");
-  await expect(alice.page.getByRole("list", { name: "You owe" })).toContainText("50 credits left of 80");
+  await alice.unfold("Invoices to you (1)");
+  await expect(alice.page.getByRole("list", { name: "Asked of you" })).toContainText("50 credits left of 80");
   await expect(alice.page.getByText("rescue")).toBeHidden();
   await alice.open("Keys");
   await expect(alice.card("In your care: 2-92")).toBeVisible();
