@@ -344,6 +344,12 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [870](870-a-manual-instead-of-a-notebook.md) A manual instead of a notebook
 - [875](875-a-first-day-with-the-manual.md) A first day with the manual
 
+## Version 4
+
+- [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
+- [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
+- [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
+
 ## Bugs
 
 One entry for each, by its id. Those that are still open are in the README's [known issues](../README.md#known-issues).

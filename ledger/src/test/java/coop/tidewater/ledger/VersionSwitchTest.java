@@ -2,32 +2,71 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
-import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Change;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the rules are told of a block's version. */
+/** Which version's rules make a block. */
 class VersionSwitchTest {
-    private final Town town = Town.inVersion(Version.SECOND);
-    private final Ledger ledger = town.open();
-    private final State state = ledger.books().state();
+    /** Version 2 knows no removal that keeps a ban, and takes it for that of a stranger. */
+    private static final Operation REMOVAL = new Operation.Expel(Town.COMMONS, 3, false, true);
 
-    @Test
-    void theBlockThatEnactsAnUpgradeKeepsItsVersionToItsEnd() {
-        state.setGovernance(state.governance()
-                .withRoster(new Roster(1, Version.THIRD, ledger.roster().seats())));
+    @ParameterizedTest
+    @ValueSource(ints = {Version.THIRD, Version.FOURTH})
+    void theBlockThatEnactsAnUpgradeKeepsItsRulesToItsEndAndTheNextHasTheNewOnes(int version) {
+        Town town = Town.inVersion(Version.SECOND);
+        Ledger ledger = town.open();
+        var upgrade = new Change.Upgrade(version, 0);
+        long proposal = town.perform(ledger, Town.operator(0), new Operation.Propose(upgrade))
+                .created()
+                .orElseThrow();
+        town.perform(ledger, Town.operator(1), new Operation.Approve(proposal, upgrade));
+        town.perform(ledger, Town.operator(2), new Operation.Approve(proposal, upgrade));
 
-        assertThat(state.isSince(Version.SECOND)).isTrue();
-        assertThat(state.isSince(Version.THIRD)).isFalse();
+        Receipts last = town.order(
+                ledger, town.action(Town.operator(0), new Operation.Enact(proposal, upgrade)), town.action(1, REMOVAL));
+
+        assertThat(last.outcome(0).verdict()).isEqualTo(Verdict.DONE);
+        assertThat(last.outcome(1).verdict()).isEqualTo(Verdict.NO_SUCH_ACCOUNT);
+        assertThat(town.perform(ledger, 1, REMOVAL).verdict()).isEqualTo(Verdict.DONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Version.SECOND, Version.THIRD})
+    void onlyTheFirstBlockOfVersion4ConvertsAndSoTakesAPositionWithoutAnyAction(int version) {
+        Town town = Town.inVersion(version);
+        Ledger ledger = town.open();
+        town.vote(ledger, new Change.Upgrade(Version.FOURTH, 0));
+
+        assertThat(town.order(ledger).size()).isEqualTo(1);
+        assertThat(town.order(ledger).size()).isZero();
     }
 
     @Test
-    void theNextHasTheNewOne() {
-        assertThat(town.vote(ledger, new Change.Upgrade(Version.THIRD, 0))).isEqualTo(Verdict.DONE);
+    void aNodeThatIsStartedBetweenTheVoteAndTheFirstBlockConvertsOnceToo() {
+        Town town = Town.inVersion(Version.THIRD);
+        var disk = town.founded.copy();
+        Ledger ledger = Ledger.open(town.genesis, disk);
+        town.vote(ledger, new Change.Upgrade(Version.FOURTH, 0));
 
-        assertThat(state.isSince(Version.THIRD)).isTrue();
+        for (int positions : new int[] {1, 0}) {
+            ledger.close();
+            disk = disk.copy();
+            ledger = Ledger.open(town.genesis, disk);
+            assertThat(town.order(ledger).size()).isEqualTo(positions);
+        }
+    }
+
+    @Test
+    void aNetworkThatIsFoundedInVersion4ConvertsNothing() {
+        Town town = new Town();
+
+        assertThat(town.genesis.roster().version()).isEqualTo(Version.FOURTH);
+        assertThat(town.order(town.open()).size()).isZero();
     }
 }

@@ -8,7 +8,6 @@ import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.rules.spaces.Memberships;
 import coop.tidewater.ledger.rules.spaces.PollBook;
 import coop.tidewater.ledger.rules.spaces.RollRules;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
@@ -52,8 +51,7 @@ public record ElectionRules(
         }
         Verdict verdict = bylaws.map(given -> check(officer, treasury, given)).orElse(Verdict.DONE);
         // A vote for what holds already would stay, and let fewer than a quorum bring that back.
-        boolean holds = records.isSince(Version.THIRD)
-                && constitutionOf(treasury).flatMap(Constitution::bylaws).equals(bylaws);
+        boolean holds = constitutionOf(treasury).flatMap(Constitution::bylaws).equals(bylaws);
         if (verdict == Verdict.DONE && !holds) {
             verdict = approve(officer, treasury, bylaws);
         }
@@ -66,7 +64,7 @@ public record ElectionRules(
     /** Once bylaws are carried, the votes for any others end. */
     private Verdict approve(ActingAccount officer, long treasury, Optional<Bylaws> bylaws) {
         Verdict verdict = accessRules.approve(officer, treasury, new Motion.OfBylaws(bylaws));
-        if (verdict == Verdict.DONE && records.isSince(Version.THIRD)) {
+        if (verdict == Verdict.DONE) {
             Access access = electorate.accessOf(treasury);
             accessRules.storePrepaid(
                     treasury,
@@ -84,7 +82,7 @@ public record ElectionRules(
                 .flatMap(Poll::election)
                 .map(contest -> contest.slate().treasury());
         Verdict verdict = polls.clear(signer, space, number);
-        if (verdict == Verdict.DONE && treasury.isPresent() && records.isSince(Version.THIRD)) {
+        if (verdict == Verdict.DONE && treasury.isPresent()) {
             constitutionOf(treasury.get())
                     .filter(kept -> kept.bylaws().isEmpty())
                     .ifPresent(ended -> write(treasury.get(), ended));
@@ -163,10 +161,8 @@ public record ElectionRules(
         }
         accessRules.storePrepaid(
                 treasury,
-                electorate.accessOf(treasury).underElected(asked.slate().board(), records.version()));
-        long term = records.isSince(Version.THIRD)
-                ? Constitution.termOf(asked.space(), asked.poll())
-                : constitution.term() + 1;
+                electorate.accessOf(treasury).underElected(asked.slate().board()));
+        long term = Constitution.termOf(asked.space(), asked.poll());
         write(treasury, constitution.seatingUnder(contest.bylaws(), term));
         return Verdict.DONE;
     }

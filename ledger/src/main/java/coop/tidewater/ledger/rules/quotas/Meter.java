@@ -3,7 +3,6 @@ package coop.tidewater.ledger.rules.quotas;
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.quota.Unarchived;
@@ -159,7 +158,7 @@ public final class Meter {
      * It fails a test, but a node goes on from zero, as all the others do.
      */
     public long sum(long held, long more) {
-        if (held + more >= 0 || !records.isSince(Version.THIRD)) {
+        if (held + more >= 0) {
             return held + more;
         }
         String slip = "a rule gave back " + -more + " of a quota, of which only " + held + " was held";
