@@ -346,6 +346,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
@@ -725,7 +726,6 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [core6-1](bug-core6-1-a-checked-payment-missed-its-invoice.md) A treasury's checked payment missed its invoice
 - [core6-2](bug-core6-2-an-approval-outlived-its-debt.md) An officer's approval outlived its debt
 - [disasters-1](bug-disasters-1-a-copy-replaced-the-only-history.md) A rescue's advice replaced the only copy of old history
-- [v4](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [door-1](bug-door-1-a-killed-mirror-lost-warnings.md) A killed mirror lost the warning that keys had changed
 - [door-2](bug-door-2-a-removed-key-kept-hearing.md) A key that had left an account still got its pushes
 - [fulldisk-1](bug-fulldisk-1-full-disks-on-every-node.md) Full disks on every node lost all receipts
