@@ -28,9 +28,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Where Corretto's native library does not load, signatures fall back to BouncyCastle, under the same rule. -->
     <corretto.platform>linux-x86_64</corretto.platform>
-    <!-- Tests tagged "long" run in .ci/run, which clears this. -->
+    <!-- Tests tagged "long" run with ./commons test -DexcludedGroups=none, and in .ci/run. -->
     <excludedGroups>long</excludedGroups>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <errorProne.warnings/>
     <!-- Records may hold bytes, enums are encoded by ordinal, Operation inherits its records, and Netty reports a failed write to the channel. -->
     <errorProne.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:NonCanonicalType:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:NullAway:ERROR</errorProne.checks>
     <!-- In the product's code nothing is null unless it says @Nullable. Fields that picocli fills in are exempt. -->
@@ -117,7 +118,7 @@
             <arg>-XDcompilePolicy=simple</arg>
             <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
             <arg>--should-stop=ifError=FLOW</arg>
-            <arg>-Xplugin:ErrorProne ${errorProne.checks} ${nullAway.options}</arg>
+            <arg>-Xplugin:ErrorProne ${errorProne.warnings} ${errorProne.checks} ${nullAway.options}</arg>
           </compilerArgs>
           <annotationProcessorPaths>
             <path>
@@ -140,7 +141,7 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne ${errorProne.checks} -Xep:NullAway:OFF</arg>
+                <arg>-Xplugin:ErrorProne ${errorProne.warnings} ${errorProne.checks} -Xep:NullAway:OFF</arg>
               </compilerArgs>
             </configuration>
           </execution>
@@ -200,6 +201,12 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- For lab/runners: the static checks in a folder of their own, beside the tests. Warnings fail nothing, so none is looked for. -->
+    <profile>
+      <id>static</id>
+      <properties><errorProne.warnings>-XepDisableAllWarnings</errorProne.warnings></properties>
+      <build><directory>${project.basedir}/target/static</directory></build>
     </profile>
     <!-- For lab/runners: writes down each module's class path, with a launcher for its tests. -->
     <profile>

@@ -6,13 +6,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
@@ -34,6 +31,14 @@ import javax.tools.ToolProvider;
  * A mutant may have several edits, and an edit several lines.
  */
 final class Mutants {
+    static final String STAGE = "mutants";
+
+    private static final Path FOLDER = Sources.ROOT.resolve("lab/mutants");
+    private static final Times.Time NEW_TRIAL = new Times.Time(30, 30);
+
+    /** A class that computes for less than this gains nothing from the optimizing compiler. */
+    private static final double QUICK_COMPILER_SECONDS = 10;
+
     /** Why a mutant does not count as caught. */
     private static final class Miss extends RuntimeException {
         Miss(String why) {
@@ -42,29 +47,44 @@ final class Mutants {
     }
 
     /** Test classes of one module, and a pattern for the names of their methods. */
-    private record Tests(List<Path> files, String methods) {
+    private record Tests(String name, List<TestClass> classes, String methods) {
         static Tests named(String name) {
             String[] parts = name.replace("*", "\\w*").split("#");
             String methods = parts.length > 1 ? parts[1] : "\\w+";
             Pattern method = Pattern.compile("void " + methods + "\\(");
-            List<Path> files = Sources.TESTS.stream()
+            List<TestClass> classes = Sources.TESTS.stream()
                     .filter(file -> file.toString().matches(".*/" + parts[0] + "\\.java"))
                     .filter(file -> method.matcher(Sources.read(file)).find())
+                    .map(TestClass::new)
                     .toList();
-            if (files.isEmpty()) {
+            if (classes.isEmpty()) {
                 throw new Miss("STALE: there is no test " + name);
             }
-            return new Tests(files, methods);
+            return new Tests(name, classes, methods);
         }
 
         Path module() {
-            return Sources.moduleOf(files.getFirst());
+            return classes.getFirst().module();
+        }
+
+        Job.Kind kind() {
+            return classes.getFirst().kind();
         }
 
         /** Runs the tests up to the first failure, with the classes in {@code folder} ahead of the real ones. */
-        TestRun run(Path folder) throws IOException, InterruptedException {
+        TestRun run(Path folder, String job) throws IOException, InterruptedException {
             List<String> options = List.of("--fail-fast", "--fail-if-no-tests", "--include-methodname=.*#" + methods);
-            return TestRun.of(files, folder, List.of("-XX:+UseSerialGC"), options);
+            boolean isQuick = classes.stream()
+                    .allMatch(test -> !test.needsFullCompiler()
+                            && (!test.computes() || test.time().processorSeconds() < QUICK_COMPILER_SECONDS));
+            return TestRun.of(classes, folder, Run.logOf(STAGE, job), isQuick, List.of(), options);
+        }
+
+        Job.Outcome control(Path folder) throws IOException, InterruptedException {
+            TestRun tests = run(folder, name);
+            Run run = tests.run();
+            String details = run.passed() ? "" : "THE TEST FAILS WITHOUT A MUTANT" + tests.excerpt();
+            return new Job.Outcome(Job.Counts.ofOne(run.passed()), run.processorSeconds(), details);
         }
     }
 
@@ -129,78 +149,89 @@ final class Mutants {
             }
         }
 
-        String tryOut(Path folder) throws IOException, InterruptedException {
-            long start = System.nanoTime();
+        Job.Outcome tryOut(Path folder, String name) throws IOException, InterruptedException {
             compileInto(folder);
-            TestRun run = tests.run(folder);
+            TestRun trial = tests.run(folder, name);
+            Run run = trial.run();
+            Times.add(STAGE + "/" + name, new Times.Time(run.seconds(), run.processorSeconds()));
             // Only a test that fails counts: not a crash, a hang or a mutant that does not link.
-            if (run.failedTests().isEmpty() || run.log().matches("(?s).*java.lang.NoSuch(Method|Field)Error.*")) {
-                throw new Miss("NOT CAUGHT" + run.excerpt());
-            }
-            return "caught by " + run.failedTests() + " in " + (System.nanoTime() - start) / 1_000_000_000 + " s";
+            boolean isCaught =
+                    !trial.failedTests().isEmpty() && !run.log().matches("(?s).*java.lang.NoSuch(Method|Field)Error.*");
+            String details = isCaught ? "caught by " + trial.failedTests() : "NOT CAUGHT" + trial.excerpt();
+            return new Job.Outcome(Job.Counts.ofOne(isCaught), run.processorSeconds(), details);
         }
     }
 
-    private final Map<String, Mutant> mutants = new LinkedHashMap<>();
-    private boolean allIsWell = true;
+    private interface Work {
+        Job.Outcome doIn(Path folder) throws IOException, InterruptedException;
+    }
+
+    private Mutants() {}
 
     public static void main(String[] arguments) throws Exception {
         List<String> names = new ArrayList<>(List.of(arguments));
         boolean onlyChecks = names.remove("--check");
-        Mutants all = new Mutants();
-        all.load(
-                names.isEmpty()
-                        ? Sources.list(Sources.ROOT.resolve("lab/mutants"))
-                        : names.stream().map(Path::of).toList());
-        if (!onlyChecks) {
-            all.tryOut();
+        names.replaceAll(name -> nameOf(Path.of(name)));
+        if (names.isEmpty()) {
+            names.addAll(names());
         }
-        System.exit(all.allIsWell ? 0 : 1);
+        System.exit((onlyChecks ? canPlant(names) : Scheduler.run(jobsFor(names, List.of()))) ? 0 : 1);
     }
 
-    private void load(List<Path> files) {
-        for (Path file : files) {
-            String name = file.getFileName().toString().replaceFirst("\\.mutant$", "");
+    static List<String> names() {
+        return Sources.list(FOLDER).stream()
+                .filter(file -> !file.endsWith("run"))
+                .map(Mutants::nameOf)
+                .toList();
+    }
+
+    /** @param tested classes that the same run tests without mutants, and which therefore need no control here */
+    static List<Job> jobsFor(List<String> names, List<TestClass> tested) {
+        var jobs = new ArrayList<Job>();
+        var controlled = new HashSet<Tests>();
+        for (String name : names) {
+            Times.Time time = Times.of(STAGE + "/" + name).orElse(NEW_TRIAL);
             try {
-                if (!name.equals("run")) {
-                    mutants.put(name, Mutant.parse(Sources.ROOT.resolve("lab/mutants", name + ".mutant")));
+                Mutant mutant = Mutant.parse(FOLDER.resolve(name + ".mutant"));
+                Tests tests = mutant.tests();
+                jobs.add(job(name, tests.kind(), time, folder -> mutant.tryOut(folder, name)));
+                if (!tested.containsAll(tests.classes()) && controlled.add(tests)) {
+                    jobs.add(job(tests.name(), tests.kind(), time, tests::control));
                 }
             } catch (Miss | UncheckedIOException miss) {
-                report(name, miss);
+                // The longest starts first, so this is reported early.
+                var first = new Times.Time(Double.MAX_VALUE, 0);
+                jobs.add(job(name, Job.Kind.COMPUTING, first, _ -> Job.Outcome.failure(miss.getMessage())));
             }
         }
+        return jobs;
     }
 
-    private void tryOut() throws IOException, InterruptedException {
-        Path scratch = Files.createTempDirectory("mutants");
-        try (ExecutorService pool = Executors.newFixedThreadPool(TestRun.atOnce(1))) {
-            Map<Tests, Future<TestRun>> controls = new LinkedHashMap<>();
-            Map<String, Future<String>> trials = new LinkedHashMap<>();
-            mutants.forEach((name, mutant) -> {
-                controls.computeIfAbsent(
-                        mutant.tests(),
-                        tests -> pool.submit(() -> tests.run(Files.createTempDirectory(scratch, "control"))));
-                trials.put(name, pool.submit(() -> mutant.tryOut(Files.createTempDirectory(scratch, name))));
-            });
-            for (String name : trials.keySet()) {
-                try {
-                    TestRun control = controls.get(mutants.get(name).tests()).get();
-                    if (control.passed()) {
-                        System.out.println(name + ": " + trials.get(name).get());
-                    } else {
-                        report(name, new Miss("ITS TEST FAILS WITHOUT IT" + control.excerpt()));
-                    }
-                } catch (ExecutionException failure) {
-                    report(name, failure.getCause());
-                }
+    private static Job job(String name, Job.Kind kind, Times.Time time, Work work) {
+        return new Job(STAGE, name, kind, TestRun.costOf(kind, time), List.of(Stages.COMPILE), () -> {
+            Path folder = Files.createTempDirectory("mutant");
+            try {
+                return work.doIn(folder);
+            } finally {
+                Sources.delete(folder);
             }
-        } finally {
-            Sources.delete(scratch);
-        }
+        });
     }
 
-    private void report(String name, Throwable miss) {
-        System.out.println(name + ": " + miss.getMessage());
-        allIsWell = false;
+    private static boolean canPlant(List<String> names) {
+        boolean canPlantAll = true;
+        for (String name : names) {
+            try {
+                Mutant.parse(FOLDER.resolve(name + ".mutant"));
+            } catch (Miss | UncheckedIOException miss) {
+                System.out.println(name + ": " + miss.getMessage());
+                canPlantAll = false;
+            }
+        }
+        return canPlantAll;
+    }
+
+    private static String nameOf(Path file) {
+        return file.getFileName().toString().replaceFirst("\\.mutant$", "");
     }
 }
