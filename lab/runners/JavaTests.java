@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Makes jobs of test classes. Those that only compute share JVMs, so that the code is compiled once for many. A class with
- * real nodes has a JVM to itself, and a slow class is split among several.
+ * Makes jobs of test classes. Short ones share JVMs, so that the code is loaded and compiled once for many. A load test has a
+ * JVM to itself, and a slow class is split among several.
  *
  * @param properties system properties for the tests
  * @param excludedTag tests with this tag are left out
@@ -31,7 +31,7 @@ record JavaTests(List<String> properties, String excludedTag) {
         var jobs = new ArrayList<Job>();
         var sharing = new ArrayList<TestClass>();
         for (TestClass test : classes) {
-            if (test.computes() && test.time().seconds() < SHARED_JVM_SECONDS) {
+            if (test.mayShareJvm() && test.time().seconds() < SHARED_JVM_SECONDS) {
                 sharing.add(test);
             } else {
                 jobs.addAll(partsOf(test));
@@ -39,9 +39,9 @@ record JavaTests(List<String> properties, String excludedTag) {
         }
         sharing.sort(Comparator.comparing(test -> -test.time().seconds()));
         sharing.stream()
-                .collect(groupingBy(TestClass::module, TreeMap::new, toList()))
+                .collect(groupingBy(test -> test.module() + " " + test.kind(), TreeMap::new, toList()))
                 .values()
-                .forEach(ofModule -> jobs.addAll(sharedJvmsOf(ofModule)));
+                .forEach(alike -> jobs.addAll(sharedJvmsOf(alike)));
         return jobs;
     }
 
@@ -105,11 +105,15 @@ record JavaTests(List<String> properties, String excludedTag) {
         try {
             var options = new ArrayList<>(filter);
             options.add("--exclude-tag=" + excludedTag);
-            boolean isQuick = !first.computes() && !first.needsFullCompiler();
+            boolean isQuick = classes.stream().allMatch(TestClass::suitsQuickCompiler) && !first.computes();
             var tests = TestRun.of(classes, folder, Run.logOf(STAGE, name), isQuick, javaOptions, options);
             record(classes, tests);
             Run run = tests.run();
-            String details = run.passed() ? run.omissions() : tests.causes() + run.lastLines(LINES_OF_A_FAILURE);
+            String details = run.passed()
+                    ? run.omissions()
+                    : tests.causes() + "To run it again: .ci/run "
+                            + classes.stream().map(TestClass::simpleName).collect(joining(" ")) + "\n"
+                            + run.lastLines(LINES_OF_A_FAILURE);
             return new Job.Outcome(tests.counts(), run.processorSeconds(), details);
         } finally {
             Sources.delete(folder);

@@ -36,9 +36,6 @@ final class Mutants {
     private static final Path FOLDER = Sources.ROOT.resolve("lab/mutants");
     private static final Times.Time NEW_TRIAL = new Times.Time(30, 30);
 
-    /** A class that computes for less than this gains nothing from the optimizing compiler. */
-    private static final double QUICK_COMPILER_SECONDS = 10;
-
     /** Why a mutant does not count as caught. */
     private static final class Miss extends RuntimeException {
         Miss(String why) {
@@ -74,9 +71,7 @@ final class Mutants {
         /** Runs the tests up to the first failure, with the classes in {@code folder} ahead of the real ones. */
         TestRun run(Path folder, String job) throws IOException, InterruptedException {
             List<String> options = List.of("--fail-fast", "--fail-if-no-tests", "--include-methodname=.*#" + methods);
-            boolean isQuick = classes.stream()
-                    .allMatch(test -> !test.needsFullCompiler()
-                            && (!test.computes() || test.time().processorSeconds() < QUICK_COMPILER_SECONDS));
+            boolean isQuick = classes.stream().allMatch(TestClass::suitsQuickCompiler);
             return TestRun.of(classes, folder, Run.logOf(STAGE, job), isQuick, List.of(), options);
         }
 

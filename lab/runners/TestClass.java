@@ -19,12 +19,19 @@ record TestClass(Path file) {
                     .filter(line -> !line.isBlank() && !line.startsWith("#"))
                     .toList()));
 
+    /** Such a class measures or changes its whole process. */
+    private static final Pattern WHOLE_PROCESS =
+            Pattern.compile("MXBean|getAllStackTraces|System\\.(gc|set)|ProcessHandle\\.current|addHandler|FuzzTarget");
+
     private static final Pattern TEST_METHOD = Pattern.compile("(?s)@\\w*Test\\b.*?\\bvoid (\\w+)\\(");
 
     /** A new class counts as rather slow, so that it does not start last. */
     private static final Times.Time NEW_COMPUTING = new Times.Time(30, 30);
 
     private static final Times.Time NEW_REAL_TIME = new Times.Time(120, 120);
+
+    private static final double BRIEF_COMPUTING_SECONDS = 10;
+    private static final double BRIEF_REAL_TIME_SECONDS = 60;
 
     Path module() {
         return Sources.moduleOf(file);
@@ -55,8 +62,19 @@ record TestClass(Path file) {
         return kind() == Job.Kind.COMPUTING;
     }
 
-    boolean needsFullCompiler() {
-        return FULL_COMPILER.matcher(qualifiedName()).find();
+    /** Whether a JVM that runs it would spend more on the optimizing compiler than it gains. */
+    boolean suitsQuickCompiler() {
+        return !FULL_COMPILER.matcher(qualifiedName()).find()
+                && !concernsWholeProcess()
+                && time().processorSeconds() < (computes() ? BRIEF_COMPUTING_SECONDS : BRIEF_REAL_TIME_SECONDS);
+    }
+
+    boolean mayShareJvm() {
+        return computes() ? !concernsWholeProcess() : kind() == Job.Kind.REAL_TIME && suitsQuickCompiler();
+    }
+
+    private boolean concernsWholeProcess() {
+        return WHOLE_PROCESS.matcher(Sources.read(file)).find();
     }
 
     Times.Time time() {

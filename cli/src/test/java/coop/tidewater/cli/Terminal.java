@@ -28,10 +28,9 @@ record Terminal(Path folder) {
     Result run(String wallet, String line) {
         var output = new StringWriter();
         var writer = new PrintWriter(output, true);
-        int exitCode = Commons.commandLine()
-                .setOut(writer)
-                .setErr(writer)
-                .execute(arguments(wallet, line).toArray(String[]::new));
+        String[] arguments = arguments(wallet, line).toArray(String[]::new);
+        int exitCode =
+                Commons.commandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
         return new Result(exitCode, output.toString());
     }
 
