@@ -7,13 +7,18 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.archive.PostExcerpt;
+import coop.tidewater.ledger.history.Contents;
+import coop.tidewater.ledger.history.Section;
+import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -224,6 +229,147 @@ class BeyondAThirdTest {
         network.settle();
         network.requireNothingLost();
         assertThat(network.isOnAnyShard(5)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, true", "4, false", "7, true", "7, false"})
+    void alsoBackupsOfDifferentTimes(int seats, boolean erasesBetween) {
+        ShardedNetwork network = withHistory(seats, 0);
+        var backups = new TreeMap<Integer, ShardDisk>();
+        for (int seat = 0; seat < seats; seat++) {
+            backups.put(seat, network.peers.get(seat).shards.copy());
+            if (erasesBetween) {
+                network.erase(5 + seat);
+                network.settle();
+            }
+        }
+        for (int seat = 0; seat < seats && !erasesBetween; seat++) {
+            network.erase(5 + seat);
+            network.settle();
+        }
+
+        restore(backups, network);
+
+        requireAllBackBut(LongStream.range(5, 5 + seats).boxed().toList(), network);
+    }
+
+    /** Each stripe then lacks a shard, and some need the parity of another edition than their data's. */
+    @ParameterizedTest
+    @CsvSource({"4, 0, 1", "4, 1, 1", "4, 2, 1", "4, 3, 1", "4, 1, 61", "7, 0, 1", "7, 1, 1", "7, 2, 37", "13, 1, 37"})
+    void evenIfASeatHasNone(int seats, int without, int postsApart) {
+        ShardedNetwork network = withHistory(seats, 0);
+        var backups = new TreeMap<Integer, ShardDisk>();
+        var erased = new ArrayList<Long>();
+        for (int seat = 0; seat < seats; seat++) {
+            backups.put(
+                    seat,
+                    seat == without
+                            ? new ShardDisk()
+                            : network.peers.get(seat).shards.copy());
+            erased.add(5L + (long) seat * postsApart);
+            network.erase(erased.getLast());
+            network.settle();
+        }
+
+        restore(backups, network);
+
+        requireAllBackBut(erased, network);
+    }
+
+    @Test
+    void andBackupsOfTwoRostersWithALiarAmongThem() {
+        ShardedNetwork network = withHistory(4, 0);
+        var backups = new TreeMap<Integer, ShardDisk>();
+        backups.put(0, network.peers.get(0).shards.copy());
+        network.admit();
+        network.run(20_000);
+        network.settle();
+        for (int seat = 1; seat < 5; seat++) {
+            backups.put(seat, network.peers.get(seat).shards.copy());
+            network.erase(4 + seat);
+            network.settle();
+        }
+        network.peers.get(2).lies = true;
+
+        restore(backups, network);
+
+        network.peers.get(2).lies = false;
+        requireAllBackBut(List.of(5L, 6L, 7L, 8L), network);
+    }
+
+    @Test
+    void aSeatThatStillHasItsShardsKeepsABackupOfALostPeriodForTheOthers() {
+        ShardedNetwork network = withHistory(4, 0);
+        ShardDisk ofSurvivor = network.peers.get(0).shards.copy();
+        ShardDisk ofAnother = network.peers.get(1).shards.copy();
+        network.erase(5);
+        network.admit();
+        network.run(20_000);
+        network.settle();
+        network.peers.tailMap(1).values().forEach(peer -> deleteFirstPeriod(peer.shards));
+        network.run(120_000);
+        network.nowMillis += 2 * 3_600_000;
+
+        putBack(ofSurvivor, network.peers.get(0));
+        network.run(20_000);
+        putBack(ofAnother, network.peers.get(1));
+        network.run(100_000);
+
+        requireAllBackBut(List.of(5L), network);
+    }
+
+    @Test
+    void aBackupOnOneSeatGivesItTheBlocksOfAPeriodThatStaysLost() {
+        ShardedNetwork network = withHistory(4, 0);
+        var backups = new TreeMap<>(Map.of(2, new ShardDisk(), 3, new ShardDisk()));
+        backups.put(0, network.peers.get(0).shards.copy());
+        backups.put(1, network.peers.get(1).shards.copy());
+        network.erase(5);
+        network.settle();
+        Contents old = new ShardShelf(backups.get(1))
+                .headsOf(0)
+                .firstEntry()
+                .getValue()
+                .contents();
+        new ShardShelf(backups.get(1))
+                .dropPart(0, old.section(Section.Kind.POSTS).nameOf(0));
+
+        restore(backups, network);
+
+        assertThat(network.peers.get(0).history().blocks(1, 0).getFirst().header())
+                .isEqualTo(network.blocks.getFirst().header());
+    }
+
+    /** In place of all that the seats have of the first period. */
+    private static void restore(Map<Integer, ShardDisk> backups, ShardedNetwork network) {
+        network.peers.forEach((seat, peer) -> {
+            deleteFirstPeriod(peer.shards);
+            putBack(backups.get(seat), peer);
+        });
+        network.run(200_000);
+    }
+
+    private static Stream<String> filesOfFirstPeriod(ShardDisk disk) {
+        return disk.names().stream().filter(name -> name.startsWith("0/0-"));
+    }
+
+    private static void deleteFirstPeriod(ShardDisk disk) {
+        filesOfFirstPeriod(disk).forEach(disk::delete);
+    }
+
+    private static void putBack(ShardDisk backup, ShardedNetwork.Peer peer) {
+        filesOfFirstPeriod(backup)
+                .forEach(name -> peer.shards.put(name, backup.get(name).orElseThrow()));
+        peer.start(peer.store);
+    }
+
+    private static void requireAllBackBut(List<Long> erased, ShardedNetwork network) {
+        assertThat(readablePosts(network))
+                .hasSize(2 * Post.PER_PAGE - erased.size())
+                .doesNotContainAnyElementsOf(erased);
+        network.settle();
+        network.requireNothingLost();
+        assertThat(erased).noneMatch(network::isOnAnyShard);
     }
 
     @Test

@@ -221,6 +221,31 @@ class SealedHistoryTest {
         network.requireNothingLost();
     }
 
+    /** Disaster 13000840. On five places an edition needs four holders, and only three seats are up. */
+    @Test
+    void aRescueGivesUpAnAdmissionForWhichTheSeatsHadRecoded() {
+        var network = new ShardedNetwork(4, 4);
+        network.peers.get(1).isSilent = true;
+        IntStream.range(0, 12).forEach(_ -> network.act(50));
+        network.settle();
+        network.run(20_000);
+        Map<Integer, MemoryStore> backup = network.backUp();
+        network.admit();
+        network.run(20_000);
+        network.settle();
+        assertThat(network.periods().get(0).seal().orElseThrow().claim().shards())
+                .isEqualTo(5);
+        network.peers.remove(4);
+        network.peers.get(1).isSilent = false;
+        network.peers.get(2).isSilent = true;
+        network.rescue(backup);
+
+        network.run(60_000);
+
+        assertThat(network.peers.values()).allMatch(peer -> peer.isSilent || peer.health.lacking() == 0);
+        network.requireNothingLost();
+    }
+
     @Test
     void aRescueGivesUpSealsOfBlocksThatItReplaces() {
         ShardedNetwork network = withHistory(4, 0);

@@ -11,9 +11,11 @@ import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.history.DirectSeats;
+import coop.tidewater.ledger.history.SealedHistory;
 import coop.tidewater.ledger.history.Seats;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.history.ShardShelf;
+import coop.tidewater.ledger.history.Stripes;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.NodeKeys;
@@ -168,6 +170,19 @@ final class ShardedNetwork {
                     .filter(other -> !other.isSilent)
                     .map(other -> other.answer(question).whenComplete((bytes, _) -> bytesFetched += bytes.length))
                     .map(answer -> delay.apply(question).thenCompose(_ -> answer)));
+        }
+
+        /** As its members read it. */
+        SealedHistory history() {
+            return new SealedHistory(
+                    new Stripes(
+                            seat.id(),
+                            new ShardShelf(shards),
+                            seats(),
+                            Seats.Urgency.READ,
+                            new LedgerView(ledger),
+                            _ -> true),
+                    _ -> {});
         }
 
         private CompletableFuture<byte[]> answer(ShardQuestion question) {

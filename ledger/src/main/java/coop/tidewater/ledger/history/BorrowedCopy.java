@@ -3,6 +3,7 @@ package coop.tidewater.ledger.history;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.lines.LineGroup;
+import coop.tidewater.ledger.lines.SortedGroups;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.Hash;
@@ -16,45 +17,85 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
-/** A period's blocks and pages as peers give them, checked, in front of this seat's own copy. So one whole copy can replace lost shards. */
+/**
+ * A doubted period as the seats can give it, checked, in front of this seat's own copy. Each piece comes from a peer's whole copy, or else
+ * from the {@link Remnants} of any edition.
+ */
 public final class BorrowedCopy implements WholeCopy {
+    private final Stripes stripes;
     private final WholeCopy own;
+    private final SealedHistory ownShards;
+    private final long period;
+    private final Period.Span span;
     private final Map<Long, Block> blocks = new HashMap<>();
     private final Map<Long, WholePage> pages = new HashMap<>();
+    private Optional<SortedGroups> lines = Optional.empty();
 
-    private BorrowedCopy(WholeCopy own) {
+    private BorrowedCopy(Stripes stripes, WholeCopy own, long period) {
+        this.stripes = stripes;
         this.own = own;
+        this.ownShards = new SealedHistory(stripes.alone(), _ -> {});
+        this.period = period;
+        this.span = stripes.state().periods().get(period).span();
     }
 
-    /** It asks for no more blocks, or pages, after the first that nobody gives. */
     public static CompletableFuture<WholeCopy> fetch(
-            Stripes stripes, WholeCopy own, long period, Period.Span span, Ranges blanked) {
-        var copy = new BorrowedCopy(own);
-        return inTurn(
-                        LongStream.rangeClosed(
-                                span.after().height() + 1, span.through().height()),
-                        height -> copy.fetchBlock(stripes, period, height))
-                .thenCompose(_ -> inTurn(
-                        LongStream.range(span.after().pages(), span.through().pages()),
-                        page -> copy.fetchPage(stripes, period, page, blanked)))
+            Stripes stripes, WholeCopy own, long period, Ranges blanked, RandomGenerator random) {
+        var copy = new BorrowedCopy(stripes, own, period);
+        return Remnants.survey(stripes, period, random)
+                .thenCompose(remnants -> copy.fetchPages(remnants, blanked)
+                        .thenCompose(_ -> copy.fetchBlocks(remnants))
+                        .thenCompose(_ -> copy.fetchLines(remnants)))
                 .thenApply(_ -> copy);
     }
 
-    private static CompletableFuture<?> inTurn(LongStream numbers, LongFunction<CompletableFuture<?>> step) {
-        CompletableFuture<?> last = CompletableFuture.completedFuture(true);
+    /** It fails if a page is nowhere, so that the blocks are not fetched in vain at every try. */
+    private CompletableFuture<?> fetchPages(Remnants remnants, Ranges blanked) {
+        var roots = new TreeMap<Long, Hash>();
+        LongStream.range(span.after().pages(), span.through().pages()).forEach(page -> roots.put(page, pageRoot(page)));
+        return inTurn(roots.keySet().stream().mapToLong(Long::longValue), page -> fetchPage(page, blanked))
+                .exceptionallyCompose(_ -> remnants.pages(roots, blanked).thenAccept(pages::putAll))
+                .thenRun(() -> roots.keySet().stream()
+                        .filter(page -> !pages.containsKey(page))
+                        .limit(1)
+                        .forEach(page -> own.page(page, _ -> false)));
+    }
+
+    private CompletableFuture<?> fetchBlocks(Remnants remnants) {
+        return inTurn(
+                        LongStream.rangeClosed(
+                                span.after().height() + 1, span.through().height()),
+                        this::fetchBlock)
+                .exceptionallyCompose(_ -> remnants.blocks()
+                        .thenAccept(all ->
+                                all.forEach(block -> blocks.put(block.header().height(), block))))
+                .handle((_, _) -> true);
+    }
+
+    private CompletableFuture<?> fetchLines(Remnants remnants) {
+        return span.hasLines()
+                ? remnants.lines().handle((found, _) -> lines = Optional.ofNullable(found))
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** It ends with the first that fails. */
+    private static CompletableFuture<Void> inTurn(LongStream numbers, LongFunction<CompletableFuture<Void>> step) {
+        CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
         for (long number : numbers.toArray()) {
             last = last.thenCompose(_ -> step.apply(number));
         }
-        return last.handle((_, _) -> true);
+        return last;
     }
 
-    private CompletableFuture<?> fetchBlock(Stripes stripes, long period, long height) {
+    private CompletableFuture<Void> fetchBlock(long height) {
         return stripes.askUntil(
                         stripes.everySeat(),
                         new ShardQuestion.Uncoded(period, true, height),
@@ -65,8 +106,8 @@ public final class BorrowedCopy implements WholeCopy {
                 .thenAccept(block -> blocks.put(height, block));
     }
 
-    private CompletableFuture<?> fetchPage(Stripes stripes, long period, long number, Ranges blanked) {
-        Hash root = own.pageRoot(number);
+    private CompletableFuture<Void> fetchPage(long number, Ranges blanked) {
+        Hash root = pageRoot(number);
         return stripes.askUntil(
                         stripes.everySeat(),
                         new ShardQuestion.Uncoded(period, false, number),
@@ -120,11 +161,11 @@ public final class BorrowedCopy implements WholeCopy {
 
     @Override
     public void lines(long afterHeight, long height, Consumer<LineGroup> out) {
-        own.lines(afterHeight, height, out);
+        lines.ifPresentOrElse(found -> found.groups().forEachRemaining(out), () -> own.lines(afterHeight, height, out));
     }
 
     @Override
     public Hash pageRoot(long page) {
-        return own.pageRoot(page);
+        return ownShards.pageRoot(page);
     }
 }

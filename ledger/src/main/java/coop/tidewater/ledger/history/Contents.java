@@ -13,6 +13,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +46,21 @@ public record Contents(long period, Period.Span span, List<Section> sections, Ra
                 .flatMap(section -> IntStream.range(0, section.roots().size()).mapToObj(section::stripe));
     }
 
+    /** The same for all editions that differ only in which texts they have overwritten with zeros. */
+    Hash family() {
+        List<Section> alike = sections.stream()
+                .map(section -> section.kind() != Section.Kind.POSTS
+                        ? section
+                        : new Section(
+                                section.kind(),
+                                section.placement(),
+                                section.bytes(),
+                                Collections.nCopies(section.roots().size(), Hash.ZERO),
+                                section.index()))
+                .toList();
+        return Hash.of(new Contents(period, span, alike, Ranges.NONE, pageRoots).bytes());
+    }
+
     /** It hashes all of it. */
     public Hold.Claim claim() {
         return new Hold.Claim(
@@ -71,7 +87,7 @@ public record Contents(long period, Period.Span span, List<Section> sections, Ra
         return new SealedHeaders(period, bytes(), stripes);
     }
 
-    /** Only for bytes whose digest or checksum holds. */
+    /** Nothing but its encoding may be used until its digest, checksum or family is known to hold. */
     static Contents fromBytes(byte[] bytes) {
         return Decoder.whole(bytes, in -> {
             ShardPlacement placement = ShardPlacement.decode(in);

@@ -2,7 +2,6 @@ package coop.tidewater.ledger.history;
 
 import coop.tidewater.ledger.shards.Cell;
 import coop.tidewater.ledger.shards.StripeReader;
-import coop.tidewater.protocol.wire.Decoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +23,7 @@ public record DirectSeats(BiFunction<Integer, ShardQuestion, Optional<Completabl
                 Optional<byte[]> answer =
                         answers.apply(owners.get(shard), question.of(shard)).map(CompletableFuture::join);
                 haveAllAnswered &= answer.isPresent();
-                answer.flatMap(bytes -> Stripes.checked(
-                                bytes,
-                                _ -> Optional.of(Decoder.whole(bytes, in -> in.list(Integer.SIZE, Cell::decode)))))
+                answer.flatMap(bytes -> Stripes.checked(bytes, _ -> Optional.of(Cell.decodeAll(bytes))))
                         .ifPresent(cells -> cells.forEach(reader::take));
             }
         }

@@ -3,11 +3,13 @@ package coop.tidewater.ledger.history;
 import coop.tidewater.ledger.archive.PostExcerpt;
 import coop.tidewater.ledger.shards.Cell;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.proof.WholePage;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Where a period's posts lie: in bundles of 16, each with its path to the page's root. A text that is erased after the first edition is
@@ -29,9 +32,8 @@ public final class PostBundles {
     /** Its bodies are as they are coded. */
     record Bundle(List<WholePost> posts, List<Hash> path) {
         static Bundle decode(Decoder in, long post) {
-            long first = post - post % POSTS;
             return new Bundle(
-                    LongStream.range(first, first + POSTS)
+                    postsFrom(post - post % POSTS)
                             .mapToObj(number -> new WholePost(number, Post.decode(in), in.bytes(Post.MAX_BODY_BYTES)))
                             .toList(),
                     in.list(Post.PAGE_LEVELS, Hash::decode));
@@ -39,11 +41,13 @@ public final class PostBundles {
 
         byte[] bytes() {
             var out = new Encoder(2 * Cell.BYTES);
-            for (WholePost whole : posts) {
-                whole.post().encode(out);
-                out.bytes(whole.body());
-            }
+            posts.forEach(whole -> encode(whole, out));
             return out.list(path, Hash::encode).toBytes();
+        }
+
+        private static Encoder encode(WholePost whole, Encoder out) {
+            whole.post().encode(out);
+            return out.bytes(whole.body());
         }
 
         WholePost get(int place) {
@@ -51,6 +55,29 @@ public final class PostBundles {
             return whole.post().hasBody(whole.body())
                     ? whole
                     : new WholePost(whole.number(), whole.post(), new byte[0]);
+        }
+
+        /** Where they lie in its bytes. */
+        List<BlockBundles.Extent> texts() {
+            var out = new Encoder();
+            return posts.stream()
+                    .map(whole -> new BlockBundles.Extent(
+                            encode(whole, out).size() - whole.body().length, whole.body().length))
+                    .toList();
+        }
+
+        /** Whether its records are that page's. */
+        boolean isOn(Hash pageRoot) {
+            long first = posts.getFirst().number();
+            PostExcerpt excerpt = excerpt(first);
+            return Merkle.verifies(
+                    excerpt.post().leafHash(), first % Post.PER_PAGE, Post.PER_PAGE, excerpt.path(), pageRoot);
+        }
+
+        boolean hasAllTextsBut(Ranges erased) {
+            return posts.stream()
+                    .allMatch(whole ->
+                            erased.contains(whole.number()) || whole.post().hasBody(whole.body()));
         }
 
         PostExcerpt excerpt(long post) {
@@ -96,13 +123,21 @@ public final class PostBundles {
     }
 
     static WholePage page(long page, byte[] bundles) {
-        var posts = new ArrayList<WholePost>();
+        var decoded = new ArrayList<Bundle>();
         for (var in = new Decoder(bundles); in.remaining() > 0; ) {
-            IntStream.range(0, POSTS)
-                    .mapToObj(Bundle.decode(in, page * Post.PER_PAGE + posts.size())::get)
-                    .forEach(posts::add);
+            decoded.add(Bundle.decode(in, page * Post.PER_PAGE + (long) decoded.size() * POSTS));
         }
-        return new WholePage(posts);
+        return page(decoded.stream());
+    }
+
+    static WholePage page(Stream<Bundle> bundles) {
+        return new WholePage(bundles.flatMap(bundle -> IntStream.range(0, POSTS).mapToObj(bundle::get))
+                .toList());
+    }
+
+    /** Those of the bundle that begins with this one. */
+    static LongStream postsFrom(long first) {
+        return LongStream.range(first, first + POSTS);
     }
 
     /** The bundle that has that post, with zeros for those texts. */

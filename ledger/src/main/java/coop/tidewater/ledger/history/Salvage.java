@@ -1,9 +1,7 @@
 package coop.tidewater.ledger.history;
 
 import coop.tidewater.ledger.archive.Checksum;
-import coop.tidewater.ledger.archive.PostExcerpt;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.wire.Decoder;
@@ -97,13 +95,8 @@ public final class Salvage {
 
     private boolean isTrue(byte[] bytes, long first, Hash pageRoot) {
         PostBundles.Bundle bundle = Decoder.whole(bytes, in -> PostBundles.Bundle.decode(in, first));
-        PostExcerpt excerpt = bundle.excerpt(first);
-        Ranges erased = Ranges.of(stripes.state().erasedIn(edition.span()));
-        return Merkle.verifies(
-                        excerpt.post().leafHash(), first % Post.PER_PAGE, Post.PER_PAGE, excerpt.path(), pageRoot)
-                && bundle.posts().stream()
-                        .allMatch(whole ->
-                                erased.contains(whole.number()) || whole.post().hasBody(whole.body()));
+        return bundle.isOn(pageRoot)
+                && bundle.hasAllTextsBut(Ranges.of(stripes.state().erasedIn(edition.span())));
     }
 
     private ShardQuestion.Salvaged questionFor(long page) {

@@ -55,7 +55,11 @@ public final class SealedHistory implements HistoryCopy {
 
     private record Key(Hash digest, Section.Kind kind, BlockBundles.Extent extent) {}
 
-    private record Opened(Hash digest, Contents contents, BlockBundles blocks, PostBundles posts) {}
+    private record Opened(Hash digest, Contents contents, BlockBundles blocks, PostBundles posts) {
+        Opened(Hash digest, Contents contents) {
+            this(digest, contents, new BlockBundles(contents), new PostBundles(contents));
+        }
+    }
 
     private final Stripes stripes;
     private final LongConsumer onRead;
@@ -111,7 +115,7 @@ public final class SealedHistory implements HistoryCopy {
     }
 
     private SealedHeaders sealedHeadersAround(long height) {
-        Opened period = open(periods().withBlock(height));
+        Opened period = openSealed(periods().withBlock(height));
         var all = new BlockBundles.Extent(
                 0,
                 Math.toIntExact(period.contents.section(Section.Kind.OUTLINES).bytes()));
@@ -172,11 +176,7 @@ public final class SealedHistory implements HistoryCopy {
             Opened period, LinkedHashMap<BlockHeader, byte[]> unsigned, Predicate<BlockHeader> hasOpenSignatures) {
         var toCheck = new LinkedHashMap<>(unsigned);
         toCheck.replaceAll((header, body) -> hasOpenSignatures.test(header) ? body : new byte[0]);
-        Iterator<BlockSignatures> each = await(stripes.signatures(period.contents, period.digest, toCheck))
-                .iterator();
-        return unsigned.entrySet().stream()
-                .map(block -> each.next().sign(block.getKey(), block.getValue()))
-                .toList();
+        return Stripes.sign(await(stripes.signatures(period.contents, period.digest, toCheck)), unsigned);
     }
 
     @Override
@@ -210,23 +210,26 @@ public final class SealedHistory implements HistoryCopy {
                     Section.Kind.POSTS,
                     period.posts.bundleOf(firstPost).through(period.posts.bundleOf(lastPost))));
         } catch (ArchivedException lacking) {
-            if (!periods()
-                    .get(period.contents.period())
-                    .isDoubtedIn(stripes.state().lineage().newest().roster())) {
+            if (!isDoubted(period.contents.period())) {
                 throw lacking;
             }
         }
         if (firstPost == lastPost) {
-            Hash root = stripes.state()
-                    .wholeCopy(before(ArchiveSource.NONE), stripes.shelf().store(), () -> {})
-                    .pageRoot(firstPost / Post.PER_PAGE);
-            return await(new Salvage(stripes, period.contents).bundleOf(firstPost, root));
+            return await(
+                    new Salvage(stripes, period.contents).bundleOf(firstPost, pageRoot(firstPost / Post.PER_PAGE)));
         }
         var out = new Encoder();
         for (long post = firstPost; post <= lastPost; post += PostBundles.POSTS) {
             out.raw(bundles(period, post, post));
         }
         return out.toBytes();
+    }
+
+    /** Checked against the state, which has only one root for each old volume. */
+    Hash pageRoot(long page) {
+        return stripes.state()
+                .wholeCopy(before(ArchiveSource.NONE), stripes.shelf().store(), () -> {})
+                .pageRoot(page);
     }
 
     @Override
@@ -314,17 +317,39 @@ public final class SealedHistory implements HistoryCopy {
         return stripes.state().periods();
     }
 
+    /** If no seat has the sealed edition of a doubted period, one that this seat has restored from a backup still gives most of it. */
     private Opened open(OptionalLong number) {
+        try {
+            return openSealed(number);
+        } catch (ArchivedException lacking) {
+            return number.stream()
+                    .filter(this::isDoubted)
+                    .boxed()
+                    .flatMap(doubted -> stripes.shelf().headsOf(doubted).entrySet().stream()
+                            .filter(own -> own.getValue()
+                                    .contents()
+                                    .span()
+                                    .equals(periods().get(doubted).span())))
+                    .findFirst()
+                    .map(own -> new Opened(own.getKey(), own.getValue().contents()))
+                    .orElseThrow(() -> lacking);
+        }
+    }
+
+    private boolean isDoubted(long number) {
+        return periods()
+                .get(number)
+                .isDoubtedIn(stripes.state().lineage().newest().roster());
+    }
+
+    private Opened openSealed(OptionalLong number) {
         Hash digest = number.stream()
                 .boxed()
                 .flatMap(found -> periods().get(found).seal().stream())
                 .findFirst()
                 .orElseThrow(() -> new ArchivedException("it is not sealed"))
                 .digest();
-        return opened.get(digest, () -> {
-            Contents contents = await(stripes.contents(number.getAsLong(), digest));
-            return new Opened(digest, contents, new BlockBundles(contents), new PostBundles(contents));
-        });
+        return opened.get(digest, () -> new Opened(digest, await(stripes.contents(number.getAsLong(), digest))));
     }
 
     private CompletableFuture<byte[]> read(Opened period, Section.Kind kind, BlockBundles.Extent extent) {

@@ -8,13 +8,14 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.List;
 
 /** What one seat asks another about a period. An answer has no bytes if that seat cannot give it. */
 public sealed interface ShardQuestion {
     long period();
 
     /**
-     * Some cells of a shard, with their paths. The asker says where that lies, so the seat reads nothing else.
+     * Some cells of a shard, with their paths. The asker says where that lies in its own edition.
      *
      * @param rows a bit for each
      */
@@ -29,6 +30,16 @@ public sealed interface ShardQuestion {
     }
 
     record ContentsOf(long period, Hash digest) implements ShardQuestion {}
+
+    /** The contents of all that the seat has. It travels as a question for the digest zero, which older releases answer with no bytes. */
+    record Editions(long period) implements ShardQuestion {
+        static final int MAX_PER_ANSWER = 8;
+
+        static List<Contents> decodeAnswer(byte[] answer) {
+            return Decoder.whole(
+                    answer, in -> in.list(MAX_PER_ANSWER, one -> Contents.fromBytes(one.bytes(answer.length))));
+        }
+    }
 
     /** Of so many blocks, after so many of the period's first. */
     record SignaturesOf(long period, Hash digest, int skipped, int count) implements ShardQuestion {}
@@ -59,7 +70,7 @@ public sealed interface ShardQuestion {
             case 0 ->
                 new Cells(
                         period, hash, in.varint(most), Stripe.decode(in), in.varint(Roster.MAX_SEATS), in.varint(most));
-            case 1 -> new ContentsOf(period, hash);
+            case 1 -> hash.equals(Hash.ZERO) ? new Editions(period) : new ContentsOf(period, hash);
             case 2 -> new SignaturesOf(period, hash, in.varint(most), in.varint(most));
             case 3 ->
                 new Rebuilt(
@@ -76,6 +87,7 @@ public sealed interface ShardQuestion {
                 out.varint(asked.shard).varint(asked.rows);
             }
             case ContentsOf asked -> begin(1, asked.digest, out);
+            case Editions _ -> begin(1, Hash.ZERO, out);
             case Salvaged asked -> begin(5, asked.digest, out).varint(asked.page);
             case Uncoded asked ->
                 out.octet(4).varint(period()).flag(asked.isBlock).varint(asked.number);

@@ -14,6 +14,7 @@ import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -304,6 +305,14 @@ public final class ShardShelf {
                         .map(cells -> new Encoder().list(cells, Cell::encode).toBytes());
             case ShardQuestion.ContentsOf asked ->
                 head(asked.period(), asked.digest()).map(head -> head.contents.bytes());
+            case ShardQuestion.Editions asked ->
+                Optional.of(new Encoder()
+                        .list(
+                                headsOf(asked.period()).values().stream()
+                                        .limit(ShardQuestion.Editions.MAX_PER_ANSWER)
+                                        .toList(),
+                                (head, out) -> out.bytes(head.contents.bytes()))
+                        .toBytes());
             case ShardQuestion.SignaturesOf asked ->
                 head(asked.period(), asked.digest())
                         .map(head -> head.signatures.stream()
@@ -320,15 +329,39 @@ public final class ShardShelf {
 
     /** None unless its shard is sound, so that a seat with a bad disk is not taken for a forger. */
     public List<Cell> cells(ShardQuestion.Cells asked) {
-        StripeLayout layout = asked.stripe().layout();
-        return asked.stripe()
-                .shardIn(
-                        partRange(asked.period(), asked.part(), asked.offset(), layout.storedBytes()), 0, asked.shard())
-                .map(shard -> IntStream.range(0, layout.rows())
+        return shard(asked)
+                .map(shard -> IntStream.range(0, asked.stripe().layout().rows())
                         .filter(row -> (asked.rows() >> row & 1) == 1)
                         .mapToObj(shard::cell)
                         .toList())
                 .orElse(List.of());
+    }
+
+    /** From whichever edition has that stripe. One changed stripe gives all of its part another name. */
+    public Optional<Shard> shard(ShardQuestion.Cells asked) {
+        return shardIn(asked.part(), asked)
+                .or(() -> partsWith(asked.stripe(), asked.period()).stream()
+                        .filter(part -> !part.equals(asked.part()))
+                        .flatMap(part -> shardIn(part, asked).stream())
+                        .findFirst());
+    }
+
+    private List<Hash> partsWith(Stripe stripe, long period) {
+        try {
+            return headsOf(period).values().stream()
+                    .map(head -> head.contents.section(Section.Kind.POSTS))
+                    .flatMap(posts -> IntStream.range(0, posts.roots().size())
+                            .filter(number -> posts.roots().get(number).equals(stripe.root()))
+                            .mapToObj(number -> posts.nameOf(number / Section.STRIPES_PER_PART)))
+                    .toList();
+        } catch (UncheckedIOException cannotList) {
+            return List.of();
+        }
+    }
+
+    private Optional<Shard> shardIn(Hash part, ShardQuestion.Cells asked) {
+        int length = asked.stripe().layout().storedBytes();
+        return asked.stripe().shardIn(partRange(asked.period(), part, asked.offset(), length), 0, asked.shard());
     }
 
     /** Deletes all of the period's files but those of these editions. The heads go last, since a start goes by them to find what is left over. */

@@ -120,6 +120,18 @@ public record Stripes(
                                 .filter(all -> hold(all, unsigned))));
     }
 
+    /** @param unsigned consecutive blocks of that edition, as they are coded */
+    CompletableFuture<List<Block>> signed(Contents contents, Hash digest, SequencedMap<BlockHeader, byte[]> unsigned) {
+        return signatures(contents, digest, unsigned).thenApply(signatures -> sign(signatures, unsigned));
+    }
+
+    static List<Block> sign(List<BlockSignatures> signatures, SequencedMap<BlockHeader, byte[]> unsigned) {
+        Iterator<BlockSignatures> each = signatures.iterator();
+        return unsigned.entrySet().stream()
+                .map(block -> each.next().sign(block.getKey(), block.getValue()))
+                .toList();
+    }
+
     private boolean hold(List<BlockSignatures> signatures, SequencedMap<BlockHeader, byte[]> unsigned) {
         Iterator<BlockSignatures> each = signatures.iterator();
         return signatures.size() == unsigned.size()
@@ -138,6 +150,23 @@ public record Stripes(
                 .thenCompose(answer -> checked(answer, check)
                         .map(CompletableFuture::completedFuture)
                         .orElseGet(() -> askUntil(unasked, question, check)));
+    }
+
+    /** Asks that seat alone, which may be this one. Empty if it is silent, or the check gives nothing for its answer. */
+    <T> CompletableFuture<Optional<T>> ask(int seat, ShardQuestion question, Function<byte[], Optional<T>> check) {
+        return seat == self
+                ? CompletableFuture.completedFuture(checked(shelf.answer(question), check))
+                : askUntil(new ArrayList<>(List.of(seat)), question, check)
+                        .handle((answer, _) -> Optional.ofNullable(answer));
+    }
+
+    /** Tries one source after another, until one does not fail. */
+    static <S, T> CompletableFuture<T> firstOf(long period, List<S> sources, Function<S, CompletableFuture<T>> read) {
+        CompletableFuture<T> first = CompletableFuture.failedFuture(new ShardsLackingException(period, false));
+        for (S source : sources) {
+            first = first.exceptionallyCompose(_ -> read.apply(source));
+        }
+        return first;
     }
 
     public static <T> Optional<T> checked(byte[] answer, Function<byte[], Optional<T>> check) {

@@ -6,6 +6,7 @@
  * Formats   BlockBundles, PostBundles, and the LineStream
  * Writing   a PeriodCoder takes a WholeCopy through SectionWriters onto the ShardShelf
  * Reading   SealedHistory reads ranges through Stripes, which asks ShardQuestions of the Seats
+ * Recovery  a BorrowedCopy of a doubted period comes from peers' whole copies, or from the Remnants of any editions
  * </pre>
  */
 package coop.tidewater.ledger.history;

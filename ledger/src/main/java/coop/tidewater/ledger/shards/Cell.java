@@ -11,6 +11,11 @@ import java.util.List;
 public record Cell(int shard, int row, byte[] bytes, List<Hash> pathInShard, List<Hash> pathOfShard) {
     public static final int BYTES = SealedHeaders.CELL_BYTES;
 
+    /** Of an answer, which has at most a cell of each row that was asked for. */
+    public static List<Cell> decodeAll(byte[] answer) {
+        return Decoder.whole(answer, in -> in.list(Integer.SIZE, Cell::decode));
+    }
+
     public static Cell decode(Decoder in) {
         return new Cell(
                 in.varint(Roster.MAX_SEATS - 1),

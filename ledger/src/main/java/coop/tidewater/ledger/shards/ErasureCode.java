@@ -98,22 +98,43 @@ final class ErasureCode {
         List<Symbols> values = held.stream()
                 .map(shard -> Symbols.of(Objects.requireNonNull(cells.get(shard))))
                 .toList();
+        IntFunction<List<Symbols.Factor>> factors = factorsFrom(held);
+        return shard -> Objects.requireNonNullElseGet(cells.get(shard), () -> {
+            List<Symbols.Factor> ofShard = factors.apply(shard);
+            var sum = new Symbols();
+            for (int known = 0; known < dataShards; known++) {
+                sum.addProduct(values.get(known), ofShard.get(known));
+            }
+            return sum.bytes();
+        });
+    }
+
+    /** That shard's cell is the sum of the data cells, each times its factor. */
+    List<Symbols.Factor> factorsOf(int shard) {
+        List<Integer> data = IntStream.range(0, dataShards).boxed().toList();
+        return shard < dataShards
+                ? data.stream()
+                        .map(other -> new Symbols.Factor(other == shard ? 1 : 0))
+                        .toList()
+                : factorsFrom(data).apply(shard);
+    }
+
+    /** @return for any other shard, the factors of the held ones' cells */
+    private IntFunction<List<Symbols.Factor>> factorsFrom(List<Integer> held) {
         int[] points = IntStream.concat(
                         held.stream().mapToInt(this::pointOf), IntStream.range(dataShards, transformSize))
                 .toArray();
         int[] logDenominators = Arrays.stream(points, 0, dataShards)
                 .map(point -> logOfDistances(point, points))
                 .toArray();
-        return shard -> Objects.requireNonNullElseGet(cells.get(shard), () -> {
+        return shard -> {
             int wanted = pointOf(shard);
             int logOfAll = logOfDistances(wanted, points);
-            var sum = new Symbols();
-            for (int known = 0; known < dataShards; known++) {
-                int logWeight = logOfAll - GaloisField.log(wanted ^ points[known]) - logDenominators[known];
-                sum.addProduct(values.get(known), new Symbols.Factor(GaloisField.exp(logWeight)));
-            }
-            return sum.bytes();
-        });
+            return IntStream.range(0, dataShards)
+                    .map(known -> logOfAll - GaloisField.log(wanted ^ points[known]) - logDenominators[known])
+                    .mapToObj(logWeight -> new Symbols.Factor(GaloisField.exp(logWeight)))
+                    .toList();
+        };
     }
 
     /** Of the product of a point's differences from the others. */

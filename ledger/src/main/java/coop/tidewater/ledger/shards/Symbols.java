@@ -23,6 +23,11 @@ final class Symbols {
                 }
             }
         }
+
+        /** Whether that plane of the other factor is among those that add up to this plane of the product. */
+        boolean adds(int sourcePlane, int productPlane) {
+            return (sources[productPlane] >> sourcePlane & 1) == 1;
+        }
     }
 
     private final long[][] planes = new long[GaloisField.BITS][];

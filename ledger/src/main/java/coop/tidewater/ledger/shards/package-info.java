@@ -5,6 +5,7 @@
  * The code   ErasureCode, which computes on Symbols in a GaloisField
  * Writing    StripeEncoder gives a Stripe, which commits to every Shard, in a StripeLayout
  * Reading    a StripeReader takes Cells from anyone, checks each, and gives the bytes
+ *            a MixedStripe decodes cells of several versions of a stripe together
  * </pre>
  */
 package coop.tidewater.ledger.shards;

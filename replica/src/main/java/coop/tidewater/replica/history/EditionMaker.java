@@ -28,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,11 +43,13 @@ final class EditionMaker {
     private final Stripes stripes;
     private final Mender mender;
     private final HistoryEffects effects;
+    private final RandomGenerator random;
     private CompletableFuture<?> borrowed = CompletableFuture.completedFuture(true);
     private long awaitedLinesHeight;
     private long awaitedLinesMillis;
 
-    EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects) {
+    EditionMaker(Stripes stripes, Mender mender, HistoryEffects effects, RandomGenerator random) {
+        this.random = random;
         this.stripes = stripes;
         this.mender = mender;
         this.effects = effects;
@@ -90,19 +93,15 @@ final class EditionMaker {
         return code(whole, targetOf(number, placementOf(edition), rest), span, edition, isImport);
     }
 
-    /** One period at a time, since all of it is in memory. */
-    boolean mayBorrow() {
-        return borrowed.isDone();
-    }
-
-    /** From any seat's whole copy. */
+    /** From whatever any seat has of it. One period at a time, since all of it is in memory. */
     CompletableFuture<Holding> borrowing(long number, Period.Span span, Period.Edition edition) {
         WholeCopy own =
                 stripes.state().wholeCopy(ArchiveSource.NONE, stripes.shelf().store(), effects::rest);
-        CompletableFuture<Holding> coded = BorrowedCopy.fetch(stripes, own, number, span, blankedIn(number, edition))
+        CompletableFuture<Holding> coded = borrowed.thenCompose(
+                        _ -> BorrowedCopy.fetch(stripes, own, number, blankedIn(number, edition), random))
                 .thenCompose(whole ->
                         code(whole, targetOf(number, placementOf(edition), effects::rest), span, edition, false));
-        borrowed = coded;
+        borrowed = coded.handle((_, _) -> true);
         return coded;
     }
 
@@ -128,7 +127,18 @@ final class EditionMaker {
                     old.blanked().stream().filter(post -> !blanked.contains(post)),
                     old.claim().digest());
         }
-        ShardPlacement placement = edition.keepsPlacement() ? old.placement() : placementOf(edition);
+        // An edition that a rescue has given up may be for a larger roster, and need more holders than this one can
+        // give.
+        boolean keepsPlacement = edition.keepsPlacement()
+                && old.placement().shards()
+                        == stripes.state()
+                                .periods()
+                                .get(old.period())
+                                .seal()
+                                .orElseThrow()
+                                .claim()
+                                .shards();
+        ShardPlacement placement = keepsPlacement ? old.placement() : placementOf(edition);
         // Parts that do not change are not written again, so they are those of the place that was mended.
         int place = placement.equals(old.placement()) ? mended.place() : stripes.placeIn(placement);
         var target = new SectionWriter.Target(stripes.shelf(), old.period(), placement, place, effects::rest);

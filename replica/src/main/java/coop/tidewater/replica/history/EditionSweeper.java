@@ -46,7 +46,8 @@ final class EditionSweeper {
 
     /**
      * It holds the sealed edition. Any other goes only if that was sealed after it was begun, or after a rescue that it is older than. So
-     * none goes merely because this ledger does not know it yet, or any more.
+     * none goes merely because this ledger does not know it yet, or any more. Nor does any while the period is doubted, since it may be
+     * a backup that the others need.
      *
      * @return false if it is to be called again
      */
@@ -55,7 +56,8 @@ final class EditionSweeper {
             return false;
         }
         SortedMap<Hash, ShardShelf.Head> heads = shelf.headsOf(number);
-        if (heads.containsKey(seal.digest())) {
+        if (heads.containsKey(seal.digest())
+                && !seal.isDoubtedIn(state.lineage().newest().roster())) {
             heads.entrySet()
                     .removeIf(head -> !head.getKey().equals(seal.digest()) && isOutdated(head.getValue(), seal));
             shelf.keepOnly(

@@ -150,15 +150,10 @@ final class Mender {
                         effects.note(HistoryEffects.Happening.DAMAGE_FOUND, period, lacking.size() + " of its shards");
                     }
                 });
-        List<byte[]> ofOtherEditions = shelf.headsOf(period).values().stream()
-                .map(head -> shelf.part(
-                        period, head.contents().section(section.kind()).nameOf(part)))
-                .toList();
         int soundBefore = sound.size();
         return Stripes.all(lacking.stream()
-                        .map(wanted -> ofOtherEditions.stream()
-                                .flatMap(other -> shardIn(other, section, wanted).stream())
-                                .findFirst()
+                        .map(wanted -> shelf.shard(Stripes.questionFor(period, section, wanted.stripe(), 0)
+                                        .of(indexOf(section, wanted)))
                                 .map(CompletableFuture::completedFuture)
                                 .orElseGet(() -> fetch(section, wanted))
                                 .thenApply(shard -> sound.put(wanted.stripe(), shard) == null))

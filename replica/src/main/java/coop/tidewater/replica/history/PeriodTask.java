@@ -13,12 +13,16 @@ import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** This seat's work on one edition or seal of a period: where it takes its shards from, when it tries again, and what it says. */
 final class PeriodTask {
@@ -35,6 +39,9 @@ final class PeriodTask {
             ShelfSurvey survey,
             HistoryEffects effects,
             Clock clock) {}
+
+    /** One way to come by this seat's shards. */
+    private interface Source extends Supplier<CompletableFuture<Holding>> {}
 
     private final long number;
 
@@ -139,7 +146,7 @@ final class PeriodTask {
         }
         if (lead.holds()) {
             done = Optional.empty();
-            failures |= 1;
+            pause();
         } else {
             claim = Optional.of(lead);
         }
@@ -179,10 +186,9 @@ final class PeriodTask {
     /** @param giveUp is run if the period turns out to be lost */
     void begin(Period period, Runnable giveUp) {
         isBusy = true;
+        var causes = new ArrayList<Throwable>();
         CompletableFuture.completedFuture(period)
-                .thenCompose(_ -> period.open()
-                        .map(edition -> make(period, edition))
-                        .orElseGet(() -> hold(period.seal().orElseThrow().digest())))
+                .thenCompose(_ -> firstOf(sourcesOf(period), causes))
                 .whenComplete((made, failure) -> {
                     isBusy = false;
                     sayMillis = 0;
@@ -191,59 +197,70 @@ final class PeriodTask {
                         claim = made.claim();
                         tools.survey.holds(number);
                     } else {
-                        retryMillis = clock.nowMillis()
-                                + Math.min(
-                                        MAX_BACKOFF_MILLIS,
-                                        (long) Reconciler.TICK_MILLIS << Math.min(failures++, Byte.SIZE));
-                        failed(period, Objects.requireNonNullElse(failure.getCause(), failure), giveUp);
+                        pause();
+                        causes.add(causeOf(failure));
+                        failed(period, causes, giveUp);
                     }
                 });
+    }
+
+    private void pause() {
+        retryMillis = clock.nowMillis()
+                + Math.min(MAX_BACKOFF_MILLIS, (long) Reconciler.TICK_MILLIS << Math.min(failures++, Byte.SIZE));
+    }
+
+    /** @param causes gets the failure of each source but the last */
+    private static CompletableFuture<Holding> firstOf(List<Source> sources, List<Throwable> causes) {
+        CompletableFuture<Holding> made = CompletableFuture.completedFuture(true)
+                .thenCompose(_ -> sources.getFirst().get());
+        for (Source next : sources.subList(1, sources.size())) {
+            made = made.exceptionallyCompose(failure -> {
+                // Another source would bring back a text whose erasure a rescue has given up.
+                if (causeOf(failure) instanceof LostTextsException lost
+                        && lost.claim().isFinal()) {
+                    return CompletableFuture.failedFuture(failure);
+                }
+                causes.add(causeOf(failure));
+                return next.get();
+            });
+        }
+        return made;
+    }
+
+    private static Throwable causeOf(Throwable failure) {
+        return Objects.requireNonNullElse(failure.getCause(), failure);
+    }
+
+    /** Each try goes through all that could help, and the seats agree soonest if they take the same. */
+    private List<Source> sourcesOf(Period period) {
+        Period.Edition edition = period.open().orElse(null);
+        if (edition == null) {
+            return List.of(() -> hold(period.seal().orElseThrow().digest()));
+        }
+        boolean isDoubted = period.isDoubtedIn(state.lineage().newest().roster());
+        var sources = new ArrayList<Source>();
+        leadingClaim(edition)
+                .filter(_ -> failures > 0)
+                .ifPresent(
+                        lead -> sources.add(() -> lead.holds() ? hold(lead.digest()) : again(lead.digest(), edition)));
+        forgottenEdition(period).ifPresent(forgotten -> sources.add(() -> again(forgotten.digest(), edition)));
+        if (isDoubted) {
+            sources.add(() -> tools.maker.borrowing(number, period.span(), edition));
+        }
+        period.seal().ifPresent(seal -> sources.add(() -> again(seal.digest(), edition)));
+        boolean mayImport = isDoubted || period.seal().isEmpty();
+        if (mayImport || (hasLackedShards && keepsFailing())) {
+            sources.add(() -> tools.maker.first(number, period.span(), edition, mayImport));
+        }
+        return sources;
     }
 
     private CompletableFuture<Holding> hold(Hash digest) {
         return tools.mender.mend(number, digest, height).thenApply(Mender.Mended::holding);
     }
 
-    /** After a failure it tries its sources in turn: the leading claim, an edition that it has, the sealed one, and the whole copy. */
-    private CompletableFuture<Holding> make(Period period, Period.Edition edition) {
-        EditionMaker maker = tools.maker;
-        boolean isDoubted = period.isDoubtedIn(state.lineage().newest().roster());
-        if (failures % 2 == 0 && failures % 8 != 4 && isDoubted && maker.mayBorrow()) {
-            return maker.borrowing(number, period.span(), edition);
-        }
-        if (failures % 4 == 0 && (isDoubted || hasLackedShards)) {
-            return maker.first(number, period.span(), edition, isDoubted);
-        }
-        List<Hash> earlier = isDoubted && failures % 4 == 1 && claim.isEmpty() ? earlierEditions(period) : List.of();
-        if (!earlier.isEmpty()) {
-            return again(earlier.get(failures / 4 % earlier.size()), edition);
-        }
-        Optional<Hold.Claim> vouchedFor = leadingClaim(edition).filter(_ -> failures % 2 == 1);
-        if (vouchedFor.filter(Hold.Claim::holds).isPresent()) {
-            return hold(vouchedFor.get().digest());
-        }
-        return vouchedFor
-                .map(Hold.Claim::digest)
-                .or(() ->
-                        forgottenEdition(period).filter(_ -> failures % 4 != 2).map(Hold.Claim::digest))
-                .or(() -> period.seal().map(Period.Seal::digest))
-                .map(source -> again(source, edition))
-                .orElseGet(() -> maker.first(number, period.span(), edition, true));
-    }
-
     private CompletableFuture<Holding> again(Hash source, Period.Edition edition) {
         return tools.mender.mend(number, source, height).thenCompose(mended -> tools.maker.again(mended, edition));
-    }
-
-    /** A backup may have brought them back. */
-    private List<Hash> earlierEditions(Period period) {
-        Period.Seal seal = period.seal().orElseThrow();
-        return tools.stripes.shelf().headsOf(number).values().stream()
-                .filter(head -> head.stamp().height() < seal.height()
-                        && head.contents().span().equals(period.span()))
-                .map(head -> head.contents().claim().digest())
-                .filter(digest -> !digest.equals(seal.digest()))
-                .toList();
     }
 
     /** The newest edition that it has in place of the sealed one, if a rescue may have given up that edition's seal. */
@@ -262,10 +279,15 @@ final class PeriodTask {
                 });
     }
 
-    private void failed(Period period, Throwable cause, Runnable giveUp) {
+    private void failed(Period period, List<Throwable> causes, Runnable giveUp) {
         HistoryEffects effects = tools.effects;
-        if (cause instanceof LostTextsException lost && failures >= FAILURES_UNTIL_TOLD / 2) {
-            claim = Optional.of(lost.claim());
+        Optional<LostTextsException> lost =
+                ofType(LostTextsException.class, causes.reversed()).findFirst();
+        List<ShardsLackingException> lacking =
+                ofType(ShardsLackingException.class, causes).toList();
+        boolean haveAllAnswered = lacking.stream().anyMatch(ShardsLackingException::haveAllAnswered);
+        if (lost.isPresent() && keepsFailing()) {
+            claim = lost.map(LostTextsException::claim);
         } else if (period.open().isEmpty()) {
             tools.survey.lacks(number);
             claim = forgottenEdition(period);
@@ -273,31 +295,31 @@ final class PeriodTask {
         }
         if (failures == FAILURES_UNTIL_TOLD) {
             effects.note(
-                    cause instanceof LostTextsException
-                            ? HistoryEffects.Happening.TEXTS_LOST
-                            : HistoryEffects.Happening.FAILING,
+                    lost.isPresent() ? HistoryEffects.Happening.TEXTS_LOST : HistoryEffects.Happening.FAILING,
                     number,
-                    String.valueOf(cause.getMessage()));
+                    causes.stream().map(Throwable::getMessage).distinct().collect(Collectors.joining("; ")));
         }
-        if (keepsFailing() && cause instanceof UncheckedIOException) {
+        if (keepsFailing() && causes.stream().anyMatch(UncheckedIOException.class::isInstance)) {
             tools.survey.cannotStore(number);
         }
-        hasLackedShards = cause instanceof ShardsLackingException;
+        hasLackedShards = !lacking.isEmpty();
         failuresInTouch += state.certified().height() > failedHeight ? 1 : 0;
         failedHeight = state.certified().height();
-        if (failures >= FAILURES_UNTIL_TOLD
-                && period.seal().isPresent()
-                && cause instanceof ShardsLackingException lacking) {
-            if ((lacking.haveAllAnswered() || failuresInTouch >= FAILURES_UNTIL_TOLD)
+        if (failures >= FAILURES_UNTIL_TOLD && period.seal().isPresent() && hasLackedShards) {
+            if ((haveAllAnswered || failuresInTouch >= FAILURES_UNTIL_TOLD)
                     && !period.seal().get().doubters().contains(self)) {
                 effects.say(new Hold(self, number, 0, Hold.Claim.DOUBT));
             }
-            if (lacking.haveAllAnswered()) {
+            if (haveAllAnswered) {
                 tools.survey.lost(number);
                 if (period.open().isEmpty()) {
                     giveUp.run();
                 }
             }
         }
+    }
+
+    private static <T> Stream<T> ofType(Class<T> type, List<Throwable> causes) {
+        return causes.stream().filter(type::isInstance).map(type::cast);
     }
 }

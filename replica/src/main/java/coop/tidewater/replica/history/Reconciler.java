@@ -95,7 +95,7 @@ public final class Reconciler {
         this.copier = new Copier(stripes, clock);
         var mender = new Mender(stripes, effects, remains, survey, random);
         this.tools = new PeriodTask.Tools(
-                stripes, mender, new EditionMaker(stripes, mender, effects), survey, effects, clock);
+                stripes, mender, new EditionMaker(stripes, mender, effects, random), survey, effects, clock);
         this.audit = new PeerAudit(stripes, clock, random);
 
         // Or a node that is often restarted would read the same periods every time.

@@ -15,7 +15,6 @@ import coop.tidewater.ledger.history.Stripes;
 import coop.tidewater.ledger.shards.Cell;
 import coop.tidewater.ledger.shards.StripeReader;
 import coop.tidewater.ledger.snapshot.Delivery;
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.TokenBucket;
@@ -198,8 +197,7 @@ public final class Gatherer implements Seats {
         }
 
         void take(Peer peer, byte[] answer) {
-            Optional<List<Cell>> cells = Stripes.checked(
-                    answer, bytes -> Optional.of(Decoder.whole(bytes, in -> in.list(Integer.SIZE, Cell::decode))));
+            Optional<List<Cell>> cells = Stripes.checked(answer, bytes -> Optional.of(Cell.decodeAll(bytes)));
             if (cells.isEmpty() || cells.get().stream().anyMatch(cell -> reader.take(cell) == Delivery.FORGED)) {
                 counters.add(Counters.Mark.CELLS_FORGED);
                 peers.reputation().report(peer.id, Offence.FORGED_ANSWER);

@@ -11,7 +11,6 @@ import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.protocol.crypto.SignatureMemo;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -46,6 +46,7 @@ public final class Disaster {
     public record Result(long seed, List<Violation> violations, Map<String, Integer> counts) {}
 
     private final SplittableRandom random;
+    private final Versions versions;
     private final Federation federation;
     private final Story story;
     private final Mishaps mishaps;
@@ -69,10 +70,11 @@ public final class Disaster {
     private boolean mayNeedARescue;
     private Roster roster;
 
-    private Disaster(SplittableRandom random, Consumer<String> listener) throws IOException {
+    private Disaster(SplittableRandom random, Versions versions, Consumer<String> listener) throws IOException {
         this.random = random;
+        this.versions = versions;
         founders = random.nextInt(8) == 0 ? 7 : 4;
-        federation = new Federation(founders, random.split(), listener);
+        federation = new Federation(founders, versions.founding(), random.split(), listener);
         story = federation.story();
         mishaps = new Mishaps(random);
         keeper = federation.computers().getFirst();
@@ -81,8 +83,12 @@ public final class Disaster {
 
     /** @param listener is told all that happens */
     public static Result run(long seed, Consumer<String> listener) {
+        return run(seed, Versions.drawnFrom(seed), listener);
+    }
+
+    static Result run(long seed, Versions versions, Consumer<String> listener) {
         try {
-            var disaster = new Disaster(new SplittableRandom(seed), listener);
+            var disaster = new Disaster(new SplittableRandom(seed), versions, listener);
             SignatureMemo.during(() -> disaster.story.during(disaster::playToTheEnd));
             return new Result(seed, disaster.federation.monitor().findings().violations(), disaster.story.counts());
         } catch (IOException e) {
@@ -101,6 +107,7 @@ public final class Disaster {
     }
 
     private void play() throws IOException {
+        story.count("founded_in_version_" + roster.version(), "");
         federation.computers().forEach(mishaps::backUp);
         recover();
         for (int blows = random.nextInt(1, 4); blows > 0; blows--) {
@@ -133,6 +140,7 @@ public final class Disaster {
         follower.start(false);
         cutOffTheKeeper();
         mayNeedARescue = true;
+        upgradeNowAndThen();
         federation.pass(random.nextLong(8_000, 16_000));
         follower.stop(false);
         mishaps.inflict(Loss.LOG_DELETED, follower);
@@ -152,6 +160,7 @@ public final class Disaster {
                 default -> federation.pass(random.nextLong(4_000));
             }
         }
+        upgradeNowAndThen();
         federation.pass(random.nextLong(1L << random.nextInt(5, 12)));
     }
 
@@ -165,6 +174,7 @@ public final class Disaster {
                 if (random.nextInt(3) == 0) {
                     changeTheRoster();
                 }
+                upgradeNowAndThen();
                 federation.pass(random.nextLong(12_000));
                 Loss loss = anyOf(List.of(Loss.DATA_DELETED, Loss.DATA_RESTORED, Loss.MACHINE_RESTORED));
                 strike(federation.computers(), () -> loss, 1);
@@ -221,14 +231,20 @@ public final class Disaster {
         if (roster.size() == founders) {
             Computer newcomer = federation.addComputer();
             mishaps.backUp(newcomer);
-            change = new Change.Admit(new Candidate(
-                    Federation.seatOf(newcomer.id()),
-                    Federation.keysOf(newcomer.id()).blockKey().provePossession()));
+            change = Federation.admissionOf(newcomer.id());
             newcomer.start(false);
         }
         if (federation.enact(change)) {
             roster = federation.roster();
             story.count("changes_of_roster", roster.toString());
+        }
+    }
+
+    private void upgradeNowAndThen() {
+        OptionalInt next = versions.upgradeFrom(roster.version());
+        if (next.isPresent() && federation.enact(new Change.Upgrade(next.getAsInt(), 0))) {
+            story.count("upgrades_from_%d_to_%d".formatted(roster.version(), next.getAsInt()), "");
+            roster = federation.roster();
         }
     }
 
@@ -351,6 +367,9 @@ public final class Disaster {
             require(obstacle.isEmpty(), "the rescue cannot be finished: " + obstacle.orElse(""));
             rescuers.takingPart().forEach(late::remove);
             startAll(false);
+        }
+        if (federation.roster().version() < roster.version()) {
+            story.count("rescues_that_gave_an_upgrade_up", "");
         }
         roster = federation.roster();
         require(

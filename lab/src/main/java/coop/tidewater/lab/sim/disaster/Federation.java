@@ -7,7 +7,6 @@ import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Pass;
@@ -19,6 +18,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -69,7 +69,7 @@ final class Federation implements AutoCloseable {
         private static final long serialVersionUID = 1;
     }
 
-    Federation(int founders, SplittableRandom random, Consumer<String> listener) throws IOException {
+    Federation(int founders, int version, SplittableRandom random, Consumer<String> listener) throws IOException {
         this.random = random;
         story = new Story(actor::nowMicros, listener);
         monitor = new HistoryMonitor(2 * (founders + 1) / 3 + 1);
@@ -80,7 +80,7 @@ final class Federation implements AutoCloseable {
             founding.addSpace("general", true);
             var roster = new Roster(
                     0,
-                    Version.oldest(),
+                    version,
                     IntStream.range(0, founders).mapToObj(Federation::seatOf).toList());
             genesis = founding.finish("simulated", roster, Genesis.Discipline.STANDARD);
         }
@@ -99,6 +99,10 @@ final class Federation implements AutoCloseable {
 
     static Seat seatOf(int id) {
         return keysOf(id).seat(id, keyOf(FIRST_OPERATOR + id).publicKey(), Computer.addressOf(id));
+    }
+
+    static Change admissionOf(int id) {
+        return new Change.Admit(new Candidate(seatOf(id), keysOf(id).blockKey().provePossession()));
     }
 
     /** It is not started, and has no seat unless it is a founder's. */

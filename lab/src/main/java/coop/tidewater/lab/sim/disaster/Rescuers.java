@@ -28,8 +28,8 @@ final class Rescuers {
     private static final int MAX_CHANGES_IN_A_STEP = 60;
     private static final Pattern PLAN = Pattern.compile("restart at block (\\d+),.* of the nodes \\[(.*?)]");
     private static final Pattern AWAITED = Pattern.compile("the nodes \\[(.*?)] have not offered");
-    private static final Pattern COPYING =
-            Pattern.compile("Copy data/ledger from one of the nodes \\[(.*?)] to (\\d+) more");
+    private static final Pattern COPYING = Pattern.compile(
+            "Copy data/ledger from (?:the node that made the plan|one of the nodes \\[(.+?)]) to (\\d+) more");
     private static final Pattern LAST_RESORT = Pattern.compile("Only if .* put (\\S+) aside");
 
     private final Federation federation;
@@ -95,7 +95,7 @@ final class Rescuers {
         Matcher copying = COPYING.matcher(advice);
         if (copying.find()) {
             Computer planner = present.getFirst();
-            List<Integer> current = numbersIn(copying.group(1));
+            List<Integer> current = copying.group(1) == null ? List.of() : numbersIn(copying.group(1));
             for (Computer other : takingPart.stream()
                     .filter(computer -> !current.contains(computer.id()))
                     .sorted(Comparator.comparing(computer -> !bereft.contains(computer)))

@@ -2,13 +2,15 @@ package coop.tidewater.lab.sim.disaster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DisasterTest {
     private static final int SEEDS = 64;
@@ -36,16 +38,22 @@ class DisasterTest {
                         "deaths_in_a_start_or_a_rescue",
                         "disks_filled",
                         "followers_left_behind",
+                        "founded_in_version_4",
                         "late_returns",
-                        "rescues_that_gave_blocks_up");
+                        "rescues_that_gave_an_upgrade_up",
+                        "rescues_that_gave_blocks_up",
+                        "upgrades_from_2_to_3",
+                        "upgrades_from_2_to_4",
+                        "upgrades_from_3_to_4");
     }
 
-    @Test
+    /** Each has failed, under version 2. */
+    @ParameterizedTest
     @Tag("long")
-    @ExpectedToFail(value = "bug-disasters-1: the first is open", withExceptions = AssertionError.class)
-    void openSeeds() {
-        assertThat(LongStream.of(13000840, 13001259).mapToObj(seed -> Disaster.run(seed, _ -> {})))
-                .allMatch(result -> result.violations().isEmpty());
+    @ValueSource(longs = {13000840, 13001259, 13001576, 13001947, 13001960})
+    void openSeeds(long seed) {
+        assertThat(Disaster.run(seed, Versions.only(Version.SECOND), _ -> {}).violations())
+                .isEmpty();
     }
 
     @Test

@@ -3,13 +3,16 @@ package coop.tidewater.lab.sim.disaster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.sim.files.Volume;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.SignatureMemo;
+import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,7 +25,7 @@ class ScriptedDisasterTest {
     }
 
     private static void play(long seed, Script script) throws IOException {
-        var federation = new Federation(4, new SplittableRandom(seed), _ -> {});
+        var federation = new Federation(4, Version.newest(), new SplittableRandom(seed), _ -> {});
         SignatureMemo.during(() -> federation.story().during(() -> {
             try (federation) {
                 federation.computers().forEach(node -> node.start(false));
@@ -63,6 +66,30 @@ class ScriptedDisasterTest {
 
             assertThat(signer.running().orElseThrow().node().ledger().blocks(signed.height(), 1))
                     .anyMatch(block -> block.header().equals(signed));
+        });
+    }
+
+    /** Disaster 13001947. The plan can be made only on a node that has no seat, and so endorses nothing. */
+    @Test
+    void onlyARemovedSeatHasTheState() throws IOException {
+        play(1, (federation, nodes) -> {
+            Computer removed = federation.addComputer();
+            removed.start(false);
+            assertThat(federation.enact(Federation.admissionOf(removed.id()))).isTrue();
+            assertThat(federation.givesAReceiptWithin(60)).isTrue();
+            federation.pass(10_000);
+            assertThat(federation.enact(new Change.Remove(removed.id()))).isTrue();
+            federation.pass(10_000);
+            BlockHeader newest = certifiedBy(removed);
+            assertThat(newest.epoch()).isEqualTo(2);
+
+            nodes.forEach(node -> node.stop(false));
+            for (Computer seated : nodes.subList(0, removed.id())) {
+                seated.replace(seated.folder().data(), Volume.Backup.NOTHING);
+            }
+            rescue(federation, nodes);
+
+            assertThat(heightOf(nodes.getFirst())).isGreaterThan(newest.height());
         });
     }
 
