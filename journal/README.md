@@ -256,6 +256,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Members
 
+- [v4](v4-formulas-are-evaluated.md) A workbook's formulas are evaluated, and its formats are shown
+- [v4](v4-rows-and-columns-of-a-register.md) A register's footers, and columns that only look like its balance
 - [575](575-one-reader-for-sheets.md) One reader for sheets, accounts that survive a spreadsheet, and a reference for each row
 - [576](576-names-stay-with-their-coop.md) Members' names stay with their co-op at a founding
 - [577](577-one-outbox.md) One outbox in the Java library: requests, lists that have grown, and a folder after a rescue

@@ -16,3 +16,4 @@
 
 **Not mended,** of the same tester's smaller notes. `Ali` with the surname `Ben Ali` loses the first name: a repeat knows people by name, so another spelling would stop registers that are under way. A section's title or a footer becomes a member without a balance.
 Balances headed only `EUR` are not read. A workbook's number is read by its value even if its format adds another currency or a sign.
+Footers and formats were [mended later](v4-rows-and-columns-of-a-register.md).

@@ -6,4 +6,6 @@
 
 **Fix,** in both readers. In such a workbook a formula whose value is 0 has no stored value, and is refused in a column that is read. Other values pass, since the program was given them.
 
+That fix was unsound, and [evaluating the formulas](v4-formulas-are-evaluated.md) has replaced it.
+
 **Tests.** The shared cases "a placeholder for a formula's value", which was seen to fail, and "a formula whose value is 0".

@@ -3,7 +3,8 @@ import type { RegisterRow } from "./register.ts";
 import { type Row, RowReference } from "./row.ts";
 import { PersonsName } from "./run-id.ts";
 import { ACCOUNT_FORM, accountIn, demand, intact, textIn } from "./sheet/cells.ts";
-import { type Dialect, headingsIn, readSheet, type SheetKind } from "./sheet/reader.ts";
+import { headingsIn, type SheetKind } from "./sheet/headings.ts";
+import { type Dialect, readSheet } from "./sheet/reader.ts";
 import type { Unit } from "./unit.ts";
 
 export type { Dialect };

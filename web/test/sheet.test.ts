@@ -26,6 +26,8 @@ interface Case {
   isRegister?: boolean;
   rows?: string;
   refusal?: string;
+  /** The first cell with a formula, which only the command can evaluate. */
+  formula?: string;
 }
 
 const bytesOf = (file: string) => readFileSync(new URL(`sheets/${file}`, import.meta.url));
@@ -43,7 +45,10 @@ async function read(file: Uint8Array, { decimals, told, isRegister }: Case): Pro
 
 for (const sheet of cases) {
   test(`a sheet: ${sheet.name}`, async () => {
-    const { rows, refusal } = sheet;
+    const { rows, formula } = sheet;
+    const refusal = formula
+      ? `the formula in ${formula} cannot be evaluated here: save the sheet as CSV`
+      : sheet.refusal;
     if (refusal === undefined) return assert.equal(await read(fileOf(sheet), sheet), rows);
     await assert.rejects(
       read(fileOf(sheet), sheet),

@@ -51,7 +51,11 @@ function RunFields() {
         name="name"
         hint="Such as Wages, May 2027. Each name is paid once. Operators can read it, and the rows' references."
       />
-      <SheetField label="Its rows" hint="A CSV or xlsx file with the columns account and amount." sumUp={sumUp} />
+      <SheetField
+        label="Its rows"
+        hint="A CSV or xlsx file with the columns account and amount. If they hold formulas, use CSV."
+        sumUp={sumUp}
+      />
     </>
   );
 }

@@ -8,10 +8,6 @@ export const ACCOUNT_FORM = /^([#'="]*\d+\p{Pd}\d\d"?|\d{4}[-/]\d\d[-/]01)$/u;
 const ROUNDED_OR_FAILED =
   /^(\d([.,]\d+)?[eE]\+\d+|#(N\/A|NAME\?|(REF|VALUE|NUM|NULL|SPILL|CALC|ERROR|FIELD|BLOCKED|CONNECT|BUSY|UNKNOWN|DIV\/0)!))$/;
 const MAX_AMOUNT = 10n ** 18n - 1n;
-/** A spreadsheet keeps so many digits, so it may have rounded a longer number. */
-export const MAX_EXACT_DIGITS = 15;
-/** A workbook holds 0.1 + 0.2 as 0.30000000000000004. Beyond so many decimals there is only such noise. */
-const MAX_MEANT_DECIMALS = 8;
 
 /** The ways in which people keep a spreadsheet from changing a cell. */
 const AS_TEXT = /^'|^="|"$/g;
@@ -51,17 +47,6 @@ export function writtenAmount(text: string, unit: Unit, mark: () => DecimalMark 
   const amount = unit.parse(text, needsMark ? mark() : undefined);
   demand(amount <= MAX_AMOUNT && amount >= -MAX_AMOUNT, `'${text}' is too large`);
   return amount;
-}
-
-/** That of a workbook's cell which holds a number. */
-export function storedAmount(value: number, unit: Unit): bigint {
-  const wholeDigits = String(Math.trunc(Math.abs(value))).length;
-  demand(
-    wholeDigits + unit.decimals <= MAX_EXACT_DIGITS,
-    `a spreadsheet cannot hold '${value}' exactly: format the column as text, and enter it again`,
-  );
-  const meant = value.toFixed(Math.min(MAX_MEANT_DECIMALS, MAX_EXACT_DIGITS - wholeDigits));
-  return unit.parse(meant.includes(".") ? meant.replace(/\.?0+$/, "") : meant, ".");
 }
 
 export function accountIn(cell: string): bigint {

@@ -1,6 +1,6 @@
 /** A file as rows: a text that is cut at a separator, or a worksheet from `workbook.ts`. */
 import Papa from "papaparse";
-import type { StoredCell } from "./workbook.ts";
+import type { StoredCell } from "./stored-cell.ts";
 
 /** A row of a file, without the white space round its cells. */
 export interface SheetLine {

@@ -1,8 +1,12 @@
 /** Reads a sheet from CSV or .xlsx as people save them (docs/MEMBERS.md), as the command's `SheetReader` does. */
 import { type DecimalMark, markShownBy, type Unit } from "../unit.ts";
-import { demand, storedAmount, textIn, writtenAmount } from "./cells.ts";
+import { demand, textIn, writtenAmount } from "./cells.ts";
 import { isOldOrLockedWorkbook, isWorkbook, linesOfText, SEPARATORS, type SheetLine, textOf } from "./grids.ts";
-import { DOUBTS, type Worksheet, worksheetsOf } from "./workbook.ts";
+import { type Column, columnsNamedBy, fold, placesOf, requiredOf, type SheetKind } from "./headings.ts";
+import { RivalColumns } from "./rivals.ts";
+import { addressOf, requireShownAs, storedAmount } from "./stored-cell.ts";
+import { StrayRows } from "./strays.ts";
+import { type Worksheet, worksheetsOf } from "./workbook.ts";
 
 const MAX_TITLE_ROWS = 50;
 const NOTHING = /^([\p{Sc}\p{Zs}]{0,9}\p{Pd}[\p{Sc}\p{Zs}]{0,9})?$/u;
@@ -11,10 +15,6 @@ const CURRENCY_AT_THE_END = / [A-Z]{3}$/;
 const TOTAL = /^((grand |sub-?)?totals?|sum|summe|gesamt):?$/i;
 const WORD_TOTAL = /\b(sub)?totals?\b/i;
 const LIKE_A_TOTAL = /\b((sub)?tota(a?l|ux)|gesamt|(sum|summ[ae]|suma|somm[ae])\b)/i;
-/** Beside one of these, "Credits" may be a bookkeeper's word, and not the unit. */
-const BESIDE_CREDITS = /amount|balance|^debits?$/;
-/** A column that says which amounts are debts. */
-const SIGNS = /^(drcr|crdr|debitcredit|creditdebit)$/;
 /** With fewer rows above it, a balance is too often their sum by chance. */
 const ROWS_OF_A_TELLING_SUM = 3;
 /** Such as an average. */
@@ -52,57 +52,6 @@ export interface SheetRow<Name> {
   amountOrZero(column: Name): bigint;
 }
 
-/** Headings are as `fold` gives them. */
-interface Column {
-  readonly otherHeadings: readonly string[];
-  /** These may or may not mean it, so that their column can be neither read nor left out. */
-  readonly doubtful?: RegExp;
-  readonly isOptional?: boolean;
-}
-
-export interface SheetKind<Name extends string> {
-  readonly columns: Readonly<Record<Name, Column>>;
-  /** Tells a row from a title or a total. Without one, any text could be a row. */
-  readonly key?: { readonly column: NoInfer<Name>; readonly form: RegExp };
-  /** Its total is checked, if the sheet gives one. */
-  readonly summed: NoInfer<Name>;
-}
-
-/** "Account No." and "account_no" are one heading. */
-const fold = (heading: string) =>
-  heading
-    .normalize("NFKC")
-    .toLowerCase()
-    .replace(/[^\p{L}\p{N}]/gu, "");
-
-/** The other headings of a column of amounts, which may also name the unit, as "Balance (EUR)" does. */
-export const headingsIn = ({ plural }: Unit, name: string, ...others: string[]) => [
-  ...others,
-  ...[name, ...others].map((heading) => heading + fold(plural)),
-];
-
-/** A column's own name goes before its other headings. */
-function placesOf(name: string, { otherHeadings }: Column, header: SheetLine): number[] {
-  const folded = header.cells.map(fold);
-  const meant = folded.includes(name) ? [name] : otherHeadings;
-  return folded.flatMap((heading, place) => (meant.includes(heading) ? [place] : []));
-}
-
-function requireNoRival(name: string, { doubtful }: Column, { cells }: SheetLine, place: number): void {
-  const signs = cells.find((heading) => SIGNS.test(fold(heading)));
-  demand(!signs, `the column '${signs}' is not read: write each debt with a minus, and remove it`);
-  const own = fold(cells[place] ?? "");
-  const isRival = (heading: string) =>
-    (own.startsWith("credits") && BESIDE_CREDITS.test(heading)) || (!own.startsWith(name) && doubtful?.test(heading));
-  const rival = cells.find((heading, other) => other !== place && isRival(fold(heading)));
-  demand(!rival, `'${cells[place]}' and '${rival}' could both be the amount: rename the one that is not`);
-}
-
-const requiredOf = ({ columns }: SheetKind<string>) =>
-  Object.entries(columns).filter(([, column]) => !column.isOptional);
-const columnsNamedBy = ({ columns }: SheetKind<string>, line: SheetLine) =>
-  Object.entries(columns).filter(([name, column]) => placesOf(name, column, line).length > 0).length;
-
 function at<T>(line: SheetLine, step: () => T): T {
   try {
     demand(!line.hasBadQuotes, "a quoted cell goes on after its quote, or never ends");
@@ -123,6 +72,7 @@ export async function readSheet<Name extends string, T>(
   const header = lines[top] as SheetLine;
   const body = at(header, () => new Body(kind, header, lines.slice(top + 1), grid, unit, decimalMark));
   body.requireTitles(lines.slice(0, top), lines.slice(0, MAX_TITLE_ROWS + 1));
+  body.requireNoFormulas();
   const rows = lines
     .slice(top + 1)
     .flatMap((line) => at(line, () => (body.takes(line) ? [rowOf(body.rowOf(line))] : [])));
@@ -130,8 +80,8 @@ export async function readSheet<Name extends string, T>(
   return rows;
 }
 
-/** A text has a separator, and a worksheet may hide columns. */
-type Grid = { readonly separator?: string } & Partial<Pick<Worksheet, "hides">>;
+/** A text has a separator, and a worksheet may hide columns and have formulas. */
+type Grid = { readonly separator?: string } & Partial<Pick<Worksheet, "hides" | "linesWithFormulas">>;
 
 async function findHeader(
   file: Uint8Array,
@@ -179,6 +129,8 @@ async function findHeader(
 /** Tells a sheet's rows from its totals, and refuses a line that could be read in two ways. It is given the lines in order. */
 class Body<Name extends string> {
   readonly #places = new Map<string, number>();
+  readonly #rivals: RivalColumns;
+  readonly #strays: StrayRows;
   #sum = 0n;
   #sumAtLastTotal = 0n;
   #rowsWithAmounts = 0;
@@ -213,27 +165,56 @@ class Body<Name extends string> {
             header.cells.filter((heading) => [name, ...column.otherHeadings].includes(fold(heading))).length === 1),
         `the column '${header.cells[place]}' is hidden: show it, or rename it`,
       );
-      if (name === kind.summed && place >= 0) requireNoRival(name, column, header, place);
       this.#places.set(name, place);
     }
+    this.#rivals = new RivalColumns(kind, header, this.#placeOf(kind.summed));
+    this.#strays = new StrayRows(header, this.#placeOf(requiredOf(kind)[0]?.[0] as Name), this.#placeOf(kind.summed));
+  }
+
+  #placeOf(column: Name): number {
+    return this.#places.get(column) ?? -1;
   }
 
   cell({ cells }: SheetLine, column: Name): string {
-    return cells[this.#places.get(column) ?? -1] ?? "";
+    return cells[this.#placeOf(column)] ?? "";
+  }
+
+  /**
+   * What a file holds for a formula may be a placeholder or an old result, and nothing here can evaluate it. Only a total may be
+   * one, since the rows above confirm it. This goes before any row is judged, as an old result may make a row look empty.
+   */
+  requireNoFormulas(): void {
+    const read = [...this.#places.values()].sort((one, other) => one - other);
+    const amounts = this.#placeOf(this.kind.summed);
+    for (const line of this.grid.linesWithFormulas?.filter(({ number }) => number >= this.header.number) ?? []) {
+      const isConfirmed = (place: number) =>
+        place === amounts && line.stored?.[place]?.number !== undefined && this.#isTotal(line);
+      const place = read.find((place) => line.stored?.[place]?.isFormula && !isConfirmed(place));
+      demand(
+        place === undefined,
+        `line ${line.number}: the formula in ${addressOf(line.number, place ?? 0)} cannot be evaluated here: save the sheet as CSV, or paste values in the place of formulas`,
+      );
+    }
   }
 
   rowOf(line: SheetLine): SheetRow<Name> {
     const cell = (column: Name, formatMatters = true) => {
-      const doubt = line.stored?.[this.#places.get(column) ?? -1]?.doubt;
-      if (doubt && (formatMatters || doubt !== "format")) throw new RangeError(`the ${column} ${DOUBTS[doubt]}`);
+      const stored = line.stored?.[this.#placeOf(column)];
+      demand(!stored?.joinsTheRowAbove, `the ${column} is merged with the cell above it: give each row its own`);
+      demand(
+        !(formatMatters && stored?.mayShowOtherwise),
+        `the ${column} has a format that may show it otherwise: format the column as text and enter it again, or save the sheet as CSV`,
+      );
       return this.cell(line, column);
     };
     const read = [...this.#places.values()];
     const amount = (column: Name) => {
-      const [text, value] = [textIn(cell(column, false), column), this.#storedNumber(line, column)];
-      return value === undefined
-        ? writtenAmount(text, this.unit, () => this.#decimalMark())
-        : storedAmount(value, this.unit);
+      const place = this.#placeOf(column);
+      const [text, stored] = [textIn(cell(column, false), column), line.stored?.[place]];
+      const amount =
+        (stored && storedAmount(stored, this.unit)) ?? writtenAmount(text, this.unit, () => this.#decimalMark());
+      if (stored) requireShownAs(stored, addressOf(line.number, place), amount, this.unit);
+      return amount;
     };
     return {
       headings: this.header.cells,
@@ -246,13 +227,9 @@ class Body<Name extends string> {
     };
   }
 
-  #storedNumber({ stored }: SheetLine, column: Name): number | undefined {
-    return stored?.[this.#places.get(column) ?? -1]?.number;
-  }
-
   #decimalMark(): DecimalMark | undefined {
     if (!this.mark && !this.#hasSoughtMark) {
-      const written = this.lines.filter((line) => this.#storedNumber(line, this.kind.summed) === undefined);
+      const written = this.lines.filter((line) => line.stored?.[this.#placeOf(this.kind.summed)]?.number === undefined);
       this.mark = markShownBy(
         written.map((line) => this.cell(line, this.kind.summed)),
         this.unit,
@@ -298,13 +275,18 @@ class Body<Name extends string> {
   /** False for a total, and for the header of another page. */
   takes(line: SheetLine): boolean {
     const named = this.header.cells;
+    const gap = this.#strays.gapAbove(line);
     if (line.cells.length === named.length && line.cells.every((cell, place) => cell === named[place])) return false;
     if (this.grid.separator) this.#checkCuts(line, this.grid.separator);
     const summed = this.cell(line, this.kind.summed);
     const amount = summed ? this.rowOf(line).amountOrZero(this.kind.summed) : undefined;
     if (!this.#isTotal(line)) {
       demand(!line.isHidden, "it is hidden, as by a filter: show the row, or delete it");
-      if (!this.kind.key) this.#checkRowOfNames(line, amount ?? 0n);
+      if (!this.kind.key) {
+        this.#checkRowOfNames(line, amount ?? 0n);
+        this.#strays.note(line, gap);
+      }
+      this.#rivals.note(line, amount ?? 0n);
       this.#sum += amount ?? 0n;
       if (amount) this.#rowsWithAmounts++;
       return true;
@@ -377,7 +359,7 @@ class Body<Name extends string> {
       "a quoted cell does not end on its line, and seems to hold another row",
     );
     this.#isRagged ||= cells.length !== named.length;
-    const place = this.#places.get(this.kind.summed) ?? -1;
+    const place = this.#placeOf(this.kind.summed);
     const [before = "", after = ""] = cells.slice(place);
     if (separator === "," && /^\d{1,3}(\.\d+)?[)\p{Sc}\p{Zs}]*$/u.test(after) && /^\D*\d+(\.\d{3})*$/.test(before)) {
       this.#lineOfSplitNumber ??= line;
@@ -386,6 +368,7 @@ class Body<Name extends string> {
   }
 
   requireASoundEnd(): void {
+    this.#rivals.requireNone();
     demand(!this.#doubt, this.#doubt);
     const first = this.#hasTotal ? undefined : this.#first;
     if (first && (this.#rowsWithAmounts > ROWS_OF_A_TELLING_SUM || isLikeATotal(first.line))) {
@@ -394,6 +377,7 @@ class Body<Name extends string> {
         `line ${first.line.number}: its balance is the sum of the rows below: remove it if it is a total, and otherwise move it down`,
       );
     }
+    this.#strays.requireNone();
     // Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two.
     demand(
       !(this.#isRagged && this.#lineOfSplitNumber),

@@ -1,45 +1,23 @@
-/** A workbook's worksheets as their author saw them, like the command's `XlsxGrid` and `XlsxCell`. */
+/** A workbook's worksheets as their author saw them, like the command's `XlsxGrid`. */
 import { strFromU8, unzipSync } from "fflate";
-import type { Cell, CellValue, Sheet } from "hucre";
+import type { Sheet } from "hucre";
 import { readXlsx } from "hucre/xlsx";
-import { MAX_EXACT_DIGITS } from "./cells.ts";
+import { NumberFormat } from "./format.ts";
 import { hasContent, type SheetLine, trimmed } from "./grids.ts";
+import { type StoredCell, storedCell } from "./stored-cell.ts";
 
 const MAX_UNPACKED_MEGABYTES = 256;
-const DAY_MILLIS = 86_400_000;
-const EXCELS_DAY_ZERO = new Date("1899-12-31");
-
-const LITERALS = /"[^"]*"|\[(?![hmsHMS]+])[^\]]*]|[\\_*]./g;
-const PADDING = /[_*].|\\? |" *"|\[[^\]]*]/g;
-const DATE = /yy|mmm|m.?d|d.?m/i;
-const TIME_OR_PERCENT = /[hs%]|\[m/i;
-const AS_IT_IS = /^(general|@)$/i;
-const ISO_DATE = /^yyyy\\?-mm\\?-dd(;@)?$/i;
-/** Digits between fixed texts, such as "INV-"0000. No other format shows the same in every country. */
-const SERIAL = /^((?:"[^"]*"|\\.|[- ])*)(0+)((?:"[^"]*"|\\.|[- ])*)$/;
-
-export const DOUBTS = {
-  /** Its value is still good for an amount or an account. */
-  format:
-    "has a format that may show it otherwise: format the column as text and enter it again, or save the sheet as CSV",
-  noAmount: "is a time or a percentage: write it as a plain number",
-  noValue: "is a formula without a stored value: open the file in a spreadsheet program, and save it",
-  merged: "is merged with the cell above it: give each row its own",
-};
-
-export interface StoredCell {
-  /** What it shows, unless there is a doubt. */
-  readonly text: string;
-  /** What it holds, if that is a number and no date. */
-  readonly number?: number;
-  readonly doubt?: keyof typeof DOUBTS | undefined;
-}
+const MAX_DEFLATE_RATIO = 1032;
+const ARRAY_RANGE = /^\$?([A-Z]{1,3})\$?(\d+):\$?([A-Z]{1,3})\$?(\d+)$/;
+const MAX_CELLS_OF_ARRAYS = 5_000_000;
 
 export interface Worksheet {
   readonly name: string;
   /** Whether it was on the screen when the file was saved. */
   readonly isOpen: boolean;
   readonly lines: SheetLine[];
+  /** Also those that look empty. */
+  readonly linesWithFormulas: SheetLine[];
   hides(place: number): boolean;
 }
 
@@ -47,18 +25,22 @@ export interface Worksheet {
 export async function worksheetsOf(file: Uint8Array): Promise<Worksheet[]> {
   try {
     requireSmall(file);
-    const { sheets, activeSheet = 0 } = await readXlsx(file, { readStyles: true });
-    const hasPlaceholders = isUncalculated(file);
-    return sheets.flatMap((sheet, index) =>
-      sheet.hidden || sheet.veryHidden
-        ? []
-        : {
-            name: sheet.name,
-            isOpen: index === activeSheet,
-            lines: linesOf(sheet, hasPlaceholders),
-            hides: (place) => sheet.columns?.[place]?.hidden === true,
-          },
-    );
+    const charts = chartTabsOf(file);
+    const tabs: number[] = [];
+    const { sheets, activeSheet = 0 } = await readXlsx(file, {
+      readStyles: true,
+      sheets: ({ index, hidden, veryHidden }) => !hidden && !veryHidden && !charts.has(index) && tabs.push(index) > 0,
+    });
+    return sheets.map((sheet, index) => {
+      const lines = linesOf(sheet);
+      return {
+        name: sheet.name,
+        isOpen: tabs[index] === activeSheet,
+        lines: lines.filter(hasContent),
+        linesWithFormulas: lines.filter(({ stored }) => stored?.some((cell) => cell.isFormula)),
+        hides: (place) => sheet.columns?.[place]?.hidden === true,
+      };
+    });
   } catch (cause) {
     const why = (cause as Error).message;
     throw new RangeError(`it cannot be read as an .xlsx workbook (${why}): save it again as .xlsx, or as CSV`, {
@@ -71,66 +53,67 @@ export async function worksheetsOf(file: Uint8Array): Promise<Worksheet[]> {
 function requireSmall(file: Uint8Array): void {
   let bytes = 0;
   unzipSync(file, {
-    filter({ originalSize }) {
-      bytes += originalSize;
+    filter({ size, originalSize }) {
+      // The library holds a part to the size that it states, unless that is 0.
+      bytes += originalSize || size * MAX_DEFLATE_RATIO;
       if (bytes > MAX_UNPACKED_MEGABYTES << 20) throw new RangeError(`it unpacks to over ${MAX_UNPACKED_MEGABYTES} MB`);
       return false;
     },
   });
 }
 
-/** A program that cannot calculate stores 0 for each formula, and asks whoever opens the workbook to do it. */
-function isUncalculated(file: Uint8Array): boolean {
-  const parts = unzipSync(file, { filter: ({ name }) => /^[^/]*\/workbook\d*\.xml$/i.test(name) });
-  return Object.values(parts).some((part) => /\sfullCalcOnLoad=["'](1|true)["']/.test(strFromU8(part)));
+/** The library fails on a tab that holds only a chart, and does not say which those are. */
+function chartTabsOf(file: Uint8Array): Set<number> {
+  const parts = unzipSync(file, { filter: ({ name }) => /(^|\/)workbook\d*\.xml(\.rels)?$/i.test(name) });
+  const xml = Object.values(parts).map((part) => strFromU8(part));
+  const idsOf = (tags: RegExp) =>
+    xml.flatMap((part) => part.match(tags) ?? []).map((tag) => /[\s:]id=["']([^"']*)/i.exec(tag)?.[1]);
+  const charts = new Set(idsOf(/<[^<>]*\/chartsheet["'][^<>]*/g));
+  return new Set(idsOf(/<(\w+:)?sheet\s[^<>]*/g).flatMap((id, tab) => (charts.has(id) ? [tab] : [])));
 }
 
-function linesOf({ rows, cells, rowDefs, merges = [] }: Sheet, hasPlaceholders: boolean): SheetLine[] {
+function linesOf({ rows, cells, rowDefs, merges = [] }: Sheet): SheetLine[] {
+  const formats = new Map<string, NumberFormat>();
+  const formatOf = (code: string) =>
+    formats.get(code) ?? (formats.set(code, new NumberFormat(code)).get(code) as NumberFormat);
   const table = rows.map((row, index) =>
     row.map((value, place) => {
       const cell = cells?.get(`${index},${place}`);
-      return storedCell(hasPlaceholders && value === 0 && cell?.formula !== undefined ? null : value, cell);
+      // The built-in formats that the library has no code for are East Asian dates.
+      const code = cell?.style?.numFmt ?? (value instanceof Date ? "d/m/yy" : "General");
+      return storedCell(value, formatOf(code), cell?.formula !== undefined);
     }),
   );
   for (const { startRow, endRow, startCol } of merges) {
     for (const row of table.slice(startRow + 1, endRow + 1))
-      row[startCol] = { text: "", ...row[startCol], doubt: "merged" };
+      row[startCol] = { text: "", ...row[startCol], joinsTheRowAbove: true };
   }
-  return table
-    .map((stored, index) => ({
-      number: index + 1,
-      cells: Array.from(stored, (cell) => trimmed(cell?.text ?? "")),
-      stored,
-      isHidden: rowDefs?.get(index)?.hidden === true,
-    }))
-    .filter(hasContent);
+  markArrays(
+    table,
+    [...(cells?.values() ?? [])].flatMap(({ formulaType, formulaRef = "" }) =>
+      formulaType === "array" ? formulaRef : [],
+    ),
+  );
+  return table.map((stored, index) => ({
+    number: index + 1,
+    cells: Array.from(stored, (cell) => trimmed(cell?.text ?? "")),
+    stored,
+    isHidden: rowDefs?.get(index)?.hidden === true,
+  }));
 }
 
-function storedCell(value: CellValue, cell: Cell | undefined): StoredCell {
-  if (value === null) return cell?.formula === undefined ? { text: "" } : { text: "=", doubt: "noValue" };
-  const format = cell?.style?.numFmt ?? "General";
-  const codes = format.replace(LITERALS, "");
-  const isTimeOrPercent = TIME_OR_PERCENT.test(codes) && !DATE.test(codes);
-  if (value instanceof Date) {
-    // The library counts from Excel's day zero. Only LibreOffice stores earlier dates, and it counts from the day before.
-    const text = new Date(+value - (value < EXCELS_DAY_ZERO ? DAY_MILLIS : 0)).toISOString();
-    if (isTimeOrPercent) return { text: text.slice(11, 19), doubt: "noAmount" };
-    return { text: text.slice(0, 10), doubt: ISO_DATE.test(format) ? undefined : "format" };
+/** Only the first cell of an array formula's range says that it is one. */
+function markArrays(table: StoredCell[][], ranges: readonly string[]): void {
+  const placeOf = (letters: string) =>
+    [...letters].reduce((sum, letter) => 26 * sum + letter.charCodeAt(0) - 64, 0) - 1;
+  let marked = 0;
+  for (const range of ranges) {
+    const [, left = "", top = 1, right = "", bottom = 0] = ARRAY_RANGE.exec(range) ?? [];
+    for (const row of table.slice(Number(top) - 1, Number(bottom))) {
+      for (let place = placeOf(left); place <= placeOf(right); place++) {
+        if (++marked > MAX_CELLS_OF_ARRAYS) throw new RangeError("its array formulas cover too many cells");
+        row[place] = { text: "", ...row[place], isFormula: true };
+      }
+    }
   }
-  if (typeof value !== "number") return { text: String(value), doubt: changesTexts(format) ? "format" : undefined };
-  if (Math.abs(value) >= 10 ** MAX_EXACT_DIGITS) return { text: value.toExponential(6) };
-  const [, before = "", zeros, after = ""] = SERIAL.exec(format) ?? [];
-  if (zeros && Number.isInteger(value) && value >= 0)
-    return { text: unquoted(before) + String(value).padStart(zeros.length, "0") + unquoted(after), number: value };
-  const doubt = isTimeOrPercent ? "noAmount" : "format";
-  return { text: String(value), number: value, doubt: AS_IT_IS.test(format) ? undefined : doubt };
 }
-
-/** A format's last section is for texts, if it is the fourth or has their sign. */
-function changesTexts(format: string): boolean {
-  const sections = format.replace(PADDING, "").split(";");
-  const last = sections.at(-1) ?? "";
-  return (sections.length === 4 || last.includes("@")) && !AS_IT_IS.test(last);
-}
-
-const unquoted = (literals: string) => literals.replace(/"([^"]*)"|\\(.)/g, "$1$2");

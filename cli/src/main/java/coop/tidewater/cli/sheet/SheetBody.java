@@ -36,12 +36,6 @@ final class SheetBody {
     private static final String COULD_BE_A_TOTAL =
             "its balance is the sum of the rows above: call it Total if it is one, and otherwise move it up";
 
-    /** Beside one of these, "Credits" may be a bookkeeper's word, and not the unit. */
-    private static final Pattern BESIDE_CREDITS = Pattern.compile(".*(amount|balance).*|debits?");
-
-    /** A column that says which amounts are debts. */
-    private static final Pattern SIGNS = Pattern.compile("drcr|crdr|debitcredit|creditdebit");
-
     /** Longer than "none", which may stand for an amount. */
     private static final Pattern HEADING = Pattern.compile("\\p{L}\\D{4,}");
 
@@ -53,6 +47,8 @@ final class SheetBody {
     private final Grid grid;
     private final Dialect dialect;
     private final Map<String, Integer> places = new HashMap<>();
+    private final RivalColumns rivals;
+    private final StrayRows strays;
 
     private long sum;
     private long sumAtLastTotal;
@@ -85,8 +81,7 @@ final class SheetBody {
             for (int place : found) {
                 places.put(column.name(), place);
                 require(
-                        !(grid instanceof XlsxGrid worksheet
-                                        && worksheet.layout().hides(place))
+                        !(grid instanceof XlsxGrid worksheet && worksheet.hides(place))
                                 || (kind.key()
                                                 .filter(key -> key.column().equals(column))
                                                 .isPresent()
@@ -95,11 +90,6 @@ final class SheetBody {
                                                         .count()
                                                 == 1),
                         where + "the column '" + header.cell(place) + "' is hidden: show it, or rename it");
-                if (kind.summed()
-                        .filter(summed -> summed.name().equals(column.name()))
-                        .isPresent()) {
-                    requireNoRival(column, place);
-                }
             }
             for (String heading : found.isEmpty() ? header.cells() : List.<String>of()) {
                 require(
@@ -108,26 +98,14 @@ final class SheetBody {
                                 + column.name() + "' to publish it, or 'note' to keep it to yourself");
             }
         }
+        int amounts = kind.summed().map(this::placeOf).orElse(-1);
+        rivals = new RivalColumns(kind, header, amounts);
+        strays = new StrayRows(header, placeOf(kind.required().getFirst()), amounts);
     }
 
-    private void requireNoRival(Column amounts, int place) {
-        List<String> folded = header.asHeadings();
-        String own = folded.get(place);
-        for (int other = 0; other < folded.size(); other++) {
-            String heading = folded.get(other);
-            require(
-                    !SIGNS.matcher(heading).matches(),
-                    "line " + header.number() + ": the column '" + header.cell(other)
-                            + "' is not read: write each debt with a minus, and remove it");
-            boolean isRival = (own.startsWith("credits")
-                            && BESIDE_CREDITS.matcher(heading).matches())
-                    || (!own.startsWith(amounts.name())
-                            && amounts.doubtful().stream().anyMatch(heading::matches));
-            require(
-                    other == place || !isRival,
-                    "line " + header.number() + ": '" + header.cell(place) + "' and '" + header.cell(other)
-                            + "' could both be the amount: rename the one that is not");
-        }
+    /** Those of the columns that are read, from the left. */
+    List<Integer> places() {
+        return places.values().stream().distinct().sorted().toList();
     }
 
     /**
@@ -164,6 +142,7 @@ final class SheetBody {
 
     /** Empty for a total, and for the header of another page. */
     Optional<SheetRow> rowOf(SheetLine line) {
+        int gap = strays.gapAbove(line);
         if (line.cells().equals(header.cells())) {
             return Optional.empty();
         }
@@ -189,6 +168,10 @@ final class SheetBody {
         if (kind.key().isEmpty()) {
             checkRowOfNames(line, amount);
         }
+        if (kind.isRegister()) {
+            strays.note(line, gap);
+        }
+        rivals.note(line, amount);
         sum += amount;
         rowsWithAmounts += amount == 0 ? 0 : 1;
         return Optional.of(row);
@@ -239,11 +222,10 @@ final class SheetBody {
     private Optional<DecimalMark> mark() {
         if (mark.isEmpty() && !hasSoughtMark && kind.summed().isPresent()) {
             hasSoughtMark = true;
-            int place = places.getOrDefault(kind.summed().get().name(), -1);
+            int place = placeOf(kind.summed().get());
             try (Stream<SheetLine> lines = grid.lines()) {
                 mark = DecimalMark.shownBy(
-                        lines.filter(line -> line.number() > header.number()
-                                        && line.numberAt(place).isEmpty())
+                        lines.filter(line -> line.number() > header.number() && !line.hasNumberAt(place))
                                 .map(line -> line.cell(place)),
                         dialect.unit());
             } catch (IOException e) {
@@ -262,7 +244,7 @@ final class SheetBody {
 
     /** A payee or a space may be called Total. So where no sum can confirm it, the label must be the only word in its row. */
     private boolean isTotal(SheetLine line) {
-        if (kind.key().isEmpty() && kind.summed().isPresent()) {
+        if (kind.isRegister()) {
             return isTotalOfNames(line, cell(line, kind.summed().get()));
         }
         String key = kind.key().map(its -> cell(line, its.column())).orElse("");
@@ -321,6 +303,7 @@ final class SheetBody {
     }
 
     void requireASoundEnd() {
+        rivals.requireNone();
         require(doubt.isEmpty(), doubt.orElse(""));
         firstWithAmount
                 .filter(first -> !hasTotal && (rowsWithAmounts > ROWS_OF_A_TELLING_SUM || isLikeATotal(first)))
@@ -329,6 +312,7 @@ final class SheetBody {
                                 firstAmount != sum - firstAmount,
                                 "line " + first.number()
                                         + ": its balance is the sum of the rows below: remove it if it is a total, and otherwise move it down"));
+        strays.requireNone();
         // Unless every row has all of its cells, nothing shows whether 1,000 without quotes is one cell or two.
         lineOfSplitNumber.ifPresent(
                 line -> require(
@@ -338,6 +322,10 @@ final class SheetBody {
     }
 
     private String cell(SheetLine line, Column column) {
-        return line.cell(places.getOrDefault(column.name(), -1));
+        return line.cell(placeOf(column));
+    }
+
+    private int placeOf(Column column) {
+        return places.getOrDefault(column.name(), -1);
     }
 }

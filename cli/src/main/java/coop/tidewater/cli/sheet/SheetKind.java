@@ -26,6 +26,11 @@ public record SheetKind(List<Column> columns, Optional<Key> key, Optional<Column
         return new SheetKind(columns, key, Optional.of(column));
     }
 
+    /** A list of people with their balances, in which any text could be a name. */
+    boolean isRegister() {
+        return key.isEmpty() && summed.isPresent();
+    }
+
     List<Column> required() {
         return columns.stream().filter(Column::isRequired).toList();
     }

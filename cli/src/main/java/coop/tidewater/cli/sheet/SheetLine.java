@@ -1,6 +1,5 @@
 package coop.tidewater.cli.sheet;
 
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,12 +21,22 @@ record SheetLine(
                 isHidden);
     }
 
+    /** In a text file, a cell of several lines makes its row end later than it begins. */
+    long lastNumber() {
+        return stored.isEmpty()
+                ? number
+                        + ofSeveralLines.stream()
+                                .mapToLong(cell -> cell.split("\r\n?|\n", -1).length - 1)
+                                .sum()
+                : number;
+    }
+
     Optional<XlsxCell> storedAt(int place) {
         return place >= 0 && place < stored.size() ? Optional.of(stored.get(place)) : Optional.empty();
     }
 
-    Optional<BigDecimal> numberAt(int place) {
-        return storedAt(place).flatMap(XlsxCell::number);
+    boolean hasNumberAt(int place) {
+        return storedAt(place).filter(XlsxCell::isNumber).isPresent();
     }
 
     List<String> asHeadings() {
@@ -44,7 +53,7 @@ record SheetLine(
         return !cells.stream().allMatch(String::isEmpty);
     }
 
-    private static String trimmed(String cell) {
+    static String trimmed(String cell) {
         int start = 0;
         int end = cell.length();
         while (start < end && isUnseen(cell.charAt(start))) {

@@ -2,6 +2,7 @@ package coop.tidewater.cli.sheet;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.cli.sheet.workbook.Workbook;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -10,15 +11,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.dhatim.fastexcel.reader.ReadableWorkbook;
 
 /**
  * Reads every kind of sheet, from CSV or .xlsx as people save them (docs/MEMBERS.md). It finds the header, and {@link SheetBody}
@@ -29,23 +29,25 @@ import org.dhatim.fastexcel.reader.ReadableWorkbook;
 public record SheetReader(Path file, SheetKind kind, Dialect dialect, String consequence) {
     private static final int MAX_COMPLAINTS = 20;
     private static final int MAX_TITLE_ROWS = 50;
+    private static final String START_OF_A_WORKBOOK = "504b0304";
+    private static final String START_OF_AN_OLD_WORKBOOK = "d0cf11e0";
 
     /** @param row throws {@link IllegalArgumentException} or {@link MalformedException} to say what is wrong with one */
     public void forEachRow(Consumer<SheetRow> row) throws IOException {
-        byte[] start;
+        String start;
         try (InputStream bytes = Files.newInputStream(file)) {
-            start = Arrays.copyOf(bytes.readNBytes(8), 8);
+            start = HexFormat.of().formatHex(bytes.readNBytes(4));
         }
         try {
             require(
-                    !ReadableWorkbook.isOLE2Header(start),
+                    !start.equals(START_OF_AN_OLD_WORKBOOK),
                     "it is an .xls workbook, or has a password: save it as .xlsx without one, or as CSV");
-            if (!ReadableWorkbook.isOOXMLZipHeader(start)) {
+            if (!start.equals(START_OF_A_WORKBOOK)) {
                 read(withAHeader(CsvGrid.allOf(file, dialect.encoding())).getFirst(), row);
                 return;
             }
-            try (ReadableWorkbook book = XlsxGrid.open(file)) {
-                read(meantOf(XlsxGrid.allOf(file, book)), row);
+            try (Workbook book = Workbook.open(file)) {
+                read(meantOf(XlsxGrid.allOf(book)), row);
             }
         } catch (IllegalArgumentException | MalformedException e) {
             throw refusal(List.of(String.valueOf(e.getMessage())));
@@ -112,7 +114,11 @@ public record SheetReader(Path file, SheetKind kind, Dialect dialect, String con
             Iterator<SheetLine> first = top.listIterator(titles.size() + 1);
             var body = new SheetBody(kind, header, grid, dialect);
             body.requireTitles(titles, top);
-            var complaints = new ArrayList<String>();
+            // Before any row is judged, since an old result may make a row look empty, or like a total.
+            var complaints = new ArrayList<>(grid.faultyFormulas(header, body.places(), MAX_COMPLAINTS));
+            if (!complaints.isEmpty()) {
+                throw refusal(complaints);
+            }
             while (complaints.size() < MAX_COMPLAINTS && (first.hasNext() || lines.hasNext())) {
                 SheetLine line = (first.hasNext() ? first : lines).next();
                 try {

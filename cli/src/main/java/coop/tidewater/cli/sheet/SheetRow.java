@@ -8,13 +8,9 @@ import coop.tidewater.protocol.AmbiguousAmountException;
 import coop.tidewater.protocol.DecimalMark;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.NewKey;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,9 +28,6 @@ public final class SheetRow {
     private static final Pattern ROUNDED_OR_FAILED = Pattern.compile(
             "\\d([.,]\\d+)?[eE]\\+\\d+|#(N/A|NAME\\?|(REF|VALUE|NUM|NULL|SPILL|CALC|ERROR|FIELD|BLOCKED|CONNECT|BUSY|UNKNOWN|DIV/0)!)");
     private static final long MAX_AMOUNT = 999_999_999_999_999_999L;
-
-    /** A workbook holds 0.1 + 0.2 as 0.30000000000000004. Beyond so many decimals there is only such noise. */
-    private static final int MAX_MEANT_DECIMALS = 8;
 
     /** The ways in which people keep a spreadsheet from changing a cell. */
     private static final Pattern AS_TEXT = Pattern.compile("^'|^=\"|\"$");
@@ -106,26 +99,24 @@ public final class SheetRow {
 
     /** As its author saw it. Empty if the sheet has no such column. */
     public String text(Column column) {
-        return text(column, _ -> true);
-    }
-
-    /** For a cell whose value counts, whatever format shows it. */
-    private String value(Column column) {
-        return text(column, doubt -> doubt != XlsxCell.Doubt.FORMAT);
+        if (line.storedAt(placeOf(column)).filter(XlsxCell::mayShowOtherwise).isPresent()) {
+            throw new IllegalArgumentException(
+                    "the " + column.name()
+                            + " has a format that may show it otherwise: format the column as text and enter it again, or save the sheet as CSV");
+        }
+        return value(column);
     }
 
     private int placeOf(Column column) {
         return places.getOrDefault(column.name(), -1);
     }
 
-    private String text(Column column, Predicate<XlsxCell.Doubt> matters) {
+    /** For a cell whose value counts, whatever format shows it. */
+    private String value(Column column) {
         int place = placeOf(column);
-        Optional<XlsxCell.Doubt> doubt =
-                grid instanceof XlsxGrid worksheet && worksheet.layout().joinsTheRowAbove(line.number(), place)
-                        ? Optional.of(XlsxCell.Doubt.MERGED)
-                        : line.storedAt(place).flatMap(XlsxCell::doubt).filter(matters);
-        if (doubt.isPresent()) {
-            throw new IllegalArgumentException("the " + column.name() + " " + doubt.get().complaint);
+        if (grid instanceof XlsxGrid worksheet && worksheet.joinsTheRowAbove(line, place)) {
+            throw new IllegalArgumentException(
+                    "the " + column.name() + " is merged with the cell above it: give each row its own");
         }
         String text = intact(line.cell(place));
         if (!column.maySpanLines() && spansLines(text)) {
@@ -154,21 +145,11 @@ public final class SheetRow {
 
     private long number(Column column, Unit counted) {
         String text = value(column);
-        long number = line.numberAt(placeOf(column))
-                .map(value -> stored(value, counted))
-                .orElseGet(() -> written(text, counted));
+        Optional<XlsxCell> stored = line.storedAt(placeOf(column));
+        long number = stored.flatMap(cell -> cell.amount(counted)).orElseGet(() -> written(text, counted));
         require(Math.abs(number) <= MAX_AMOUNT, "'" + text + "' is too large");
+        stored.ifPresent(cell -> cell.requireShownAs(number, counted));
         return number;
-    }
-
-    private static long stored(BigDecimal value, Unit counted) {
-        require(
-                value.precision() - value.scale() + counted.decimals() <= XlsxCell.MAX_EXACT_DIGITS,
-                "a spreadsheet cannot hold '" + value.toPlainString()
-                        + "' exactly: format the column as text, and enter it again");
-        BigDecimal meant = value.round(new MathContext(XlsxCell.MAX_EXACT_DIGITS))
-                .setScale(MAX_MEANT_DECIMALS, RoundingMode.HALF_UP);
-        return counted.parse(meant.stripTrailingZeros().toPlainString(), Optional.of(DecimalMark.POINT));
     }
 
     private long written(String text, Unit counted) {

@@ -1,112 +1,132 @@
 package coop.tidewater.cli.sheet;
 
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.cli.sheet.workbook.NumberFormat;
+import coop.tidewater.cli.sheet.workbook.StoredCell;
+import coop.tidewater.protocol.DecimalMark;
+import coop.tidewater.protocol.Unit;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.dhatim.fastexcel.reader.Cell;
-import org.dhatim.fastexcel.reader.CellType;
+import org.apache.poi.ss.util.CellAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workbook's cell.
+ * A workbook's cell as a text or an amount.
  *
- * @param text what it shows, unless there is a doubt
+ * @param text what it shows, unless it {@code mayShowOtherwise}
  * @param number what it holds, if that is a number and no date
  */
-record XlsxCell(String text, Optional<BigDecimal> number, Optional<Doubt> doubt) {
+record XlsxCell(
+        String text,
+        boolean mayShowOtherwise,
+        @Nullable BigDecimal number,
+        @Nullable StoredCell stored,
+        int row,
+        int column) {
     /** A spreadsheet keeps 15 digits, so it may have rounded a longer number. */
-    static final int MAX_EXACT_DIGITS = 15;
+    private static final int MAX_EXACT_DIGITS = 15;
 
-    private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
-    private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|\\[(?![hmsHMS]+])[^]]*]|[\\\\_*].");
-    private static final Pattern DATE = Pattern.compile("(?i)yy|mmm|m.?d|d.?m");
-    private static final Pattern TIME_OR_PERCENT = Pattern.compile("(?i)[hs%]|\\[m");
-    private static final Pattern AS_IT_IS = Pattern.compile("(?i)general|@");
-    private static final Pattern ISO_DATE = Pattern.compile("(?i)yyyy\\\\?-mm\\\\?-dd(;@)?");
+    /** A workbook holds 0.1 + 0.2 as 0.30000000000000004. Beyond so many decimals there is only such noise. */
+    private static final int MAX_MEANT_DECIMALS = 8;
 
-    /** Digits between fixed texts, such as "INV-"0000. No other format shows the same in every country. */
-    private static final Pattern SERIAL =
-            Pattern.compile("((?:\"[^\"]*\"|\\\\.|[- ])*+)(0+)((?:\"[^\"]*\"|\\\\.|[- ])*+)");
+    /** The noise of a long sum reaches further, though never a hundredth of the unit's smallest part. */
+    private static final int MEANT_DIGITS_OF_A_RESULT = 12;
 
-    private static final XlsxCell WITHOUT_A_VALUE = new XlsxCell("=", Optional.empty(), Optional.of(Doubt.NO_VALUE));
+    /** A plus, and the point that #.## leaves after a whole number. */
+    private static final Pattern WITHOUT_MEANING = Pattern.compile("^\\+|(?<=\\d)\\.(?!\\d)");
 
-    enum Doubt {
-        /** Its value is still good for an amount or an account. */
-        FORMAT(
-                "has a format that may show it otherwise: format the column as text and enter it again, or save the sheet as CSV"),
-        NO_AMOUNT("is a time or a percentage: write it as a plain number"),
-        NO_VALUE("is a formula without a stored value: open the file in a spreadsheet program, and save it"),
-        MERGED("is merged with the cell above it: give each row its own");
+    private static final XlsxCell EMPTY = new XlsxCell("", false, null, null, 0, 0);
 
-        final String complaint;
-
-        Doubt(String complaint) {
-            this.complaint = complaint;
+    static XlsxCell of(@Nullable StoredCell cell, int row, int column) {
+        if (cell == null) {
+            return EMPTY;
         }
-    }
-
-    /** @param layout is asked for only when it matters */
-    static XlsxCell of(@Nullable Cell cell, XlsxFormats formats, LocalDate dayZero, Supplier<XlsxLayout> layout) {
-        if (cell == null || cell.getValue() == null) {
-            return cell != null
-                            && cell.getType() == CellType.FORMULA
-                            && !layout.get().givesText(cell.getAddress().toString())
-                    ? WITHOUT_A_VALUE
-                    : ofText("");
+        NumberFormat format = cell.format();
+        if (!(cell.value() instanceof Double stored)) {
+            String text = cell.value() == null ? "=" : cell.value().toString();
+            boolean isChanged = format.shown(text)
+                    .filter(shown ->
+                            !text.isEmpty() && !SheetLine.trimmed(shown).equals(SheetLine.trimmed(text)))
+                    .isPresent();
+            return new XlsxCell(text, isChanged, null, cell, row, column);
         }
-        if (!(cell.getValue() instanceof BigDecimal stored)) {
-            String text = ESCAPE.matcher(cell.getValue().toString())
-                    .replaceAll(escape ->
-                            Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
-            return new XlsxCell(
-                    text,
-                    Optional.empty(),
-                    Optional.of(Doubt.FORMAT)
-                            .filter(_ -> !formats.stylesThatChangeTexts().isEmpty()
-                                    && layout.get()
-                                            .changesText(cell.getAddress().toString())));
+        Optional<LocalDate> date = format.dateOf(stored);
+        if (date.isPresent()) {
+            return new XlsxCell(date.get().toString(), !format.isUniversal(), null, cell, row, column);
         }
-        if (cell.getType() == CellType.FORMULA && stored.signum() == 0 && formats.isUncalculated()) {
-            return WITHOUT_A_VALUE;
-        }
-        BigDecimal number = BigDecimal.valueOf(stored.doubleValue()).stripTrailingZeros();
-        String format = formats.of(cell);
-        String codes = LITERALS.matcher(format).replaceAll("");
-        if (DATE.matcher(codes).find()) {
-            return new XlsxCell(
-                    dayZero.plusDays(number.intValue()).toString(),
-                    Optional.empty(),
-                    Optional.of(Doubt.FORMAT)
-                            .filter(_ -> !ISO_DATE.matcher(format).matches()));
-        }
-        if (number.precision() - number.scale() > MAX_EXACT_DIGITS) {
-            return ofText(String.format(Locale.ROOT, "%e", number));
+        BigDecimal number = BigDecimal.valueOf(stored).stripTrailingZeros();
+        if (wholeDigitsOf(number) > MAX_EXACT_DIGITS) {
+            return new XlsxCell(String.format(Locale.ROOT, "%e", number), false, null, cell, row, column);
         }
         String digits = number.toPlainString();
-        Matcher serial = SERIAL.matcher(format);
-        if (serial.matches() && number.signum() >= 0 && number.scale() <= 0) {
-            String zeros = "0".repeat(Math.max(0, serial.group(2).length() - digits.length()));
-            return new XlsxCell(
-                    unquoted(serial.group(1)) + zeros + digits + unquoted(serial.group(3)),
-                    Optional.of(number),
-                    Optional.empty());
+        Optional<String> serial = format.isUniversal() && number.signum() >= 0 && number.scale() <= 0
+                ? format.shown(stored).filter(shown -> shown.contains(digits))
+                : Optional.empty();
+        return new XlsxCell(serial.orElse(digits), serial.isEmpty() && !format.isGeneral(), number, cell, row, column);
+    }
+
+    boolean isNumber() {
+        return number != null;
+    }
+
+    boolean isFormula() {
+        return stored != null && stored.formula() != null;
+    }
+
+    /** Empty unless it holds a number. */
+    Optional<Long> amount(Unit unit) {
+        if (number == null) {
+            return Optional.empty();
         }
-        Doubt doubt = TIME_OR_PERCENT.matcher(codes).find() ? Doubt.NO_AMOUNT : Doubt.FORMAT;
-        return new XlsxCell(
-                digits,
-                Optional.of(number),
-                Optional.of(doubt).filter(_ -> !AS_IT_IS.matcher(format).matches()));
+        int wholeDigits = wholeDigitsOf(number);
+        require(
+                wholeDigits + unit.decimals() <= MAX_EXACT_DIGITS,
+                "a spreadsheet cannot hold '" + number.toPlainString()
+                        + "' exactly: format the column as text, and enter it again");
+        int decimals = isFormula()
+                ? Math.clamp(MEANT_DIGITS_OF_A_RESULT - wholeDigits, unit.decimals() + 2, MAX_MEANT_DECIMALS)
+                : MAX_MEANT_DECIMALS;
+        BigDecimal meant = number.setScale(Math.min(decimals, MAX_EXACT_DIGITS - wholeDigits), RoundingMode.HALF_UP);
+        return Optional.of(unit.parse(meant.stripTrailingZeros().toPlainString(), Optional.of(DecimalMark.POINT)));
     }
 
-    private static XlsxCell ofText(String text) {
-        return new XlsxCell(text, Optional.empty(), Optional.empty());
+    /** A format can round, scale or hide a number, or add a sign or a currency, and its author has seen only the outcome. */
+    void requireShownAs(long amount, Unit unit) {
+        if (stored == null
+                || stored.value() == null
+                || stored.format().isGeneral()
+                || (number == null && !mayShowOtherwise)) {
+            return;
+        }
+        Optional<String> shown = stored.format().shown(stored.value()).map(SheetLine::trimmed);
+        boolean isRed = amount < 0 && stored.format().showsDebtsInRed();
+        if (shown.filter(seen -> says(seen, amount, unit) || (isRed && says(seen, -amount, unit)))
+                .isEmpty()) {
+            throw new IllegalArgumentException(new CellAddress(row, column) + " holds " + unit.format(amount)
+                    + ", but its format shows "
+                    + shown.map(seen -> "'" + seen + "'").orElse("something else")
+                    + ": correct it, or format it as a plain number");
+        }
     }
 
-    private static String unquoted(String literals) {
-        return literals.replaceAll("\"([^\"]*)\"|\\\\(.)", "$1$2");
+    private static boolean says(String shown, long amount, Unit unit) {
+        if (amount == 0 && shown.chars().noneMatch(digit -> digit >= '1' && digit <= '9')) {
+            return true;
+        }
+        String written = WITHOUT_MEANING.matcher(shown).replaceAll("");
+        try {
+            return unit.parse(written, Optional.of(DecimalMark.POINT)) == amount;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private static int wholeDigitsOf(BigDecimal number) {
+        return number.precision() - number.scale();
     }
 }

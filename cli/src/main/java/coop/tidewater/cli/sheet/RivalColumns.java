@@ -1,0 +1,90 @@
+package coop.tidewater.cli.sheet;
+
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * The unread columns that may hold the amounts that are meant, or their signs. A heading only raises the doubt. The sheet is refused
+ * if a cell below it would make a difference. web/src/sheet/rivals.ts is its twin.
+ */
+final class RivalColumns {
+    /** Beside one of these, "Credits" may be a bookkeeper's word, and not the unit. */
+    private static final Pattern BESIDE_CREDITS = Pattern.compile(".*(amount|balance).*|debits?");
+
+    /** What else a register says of its members in money. */
+    private static final Pattern OTHER_THAN_A_BALANCE = Pattern.compile(
+            "(shares?|rent|fees?|dues|deposit|subscription|limit|directdebit|(week|month|year)ly\\p{L}*|annual\\p{L}*)amount");
+
+    /** A column that says which amounts are debts. */
+    private static final Pattern SIGNS = Pattern.compile("drcr|crdr|debitcredit|creditdebit");
+
+    private static final Pattern DEBIT = Pattern.compile("d|dr|debit");
+    private static final Pattern CREDIT = Pattern.compile("(c|cr|credit)?");
+    private static final Pattern NO_AMOUNT = Pattern.compile(
+            "(?i)(yes|y|no|n|true|false)?|\\d+[-. ]+\\p{L}+[-., ]+\\d+|\\d+([-/])\\d+\\2\\d+.*|\\d\\d?\\.\\d\\d?\\.\\d+");
+
+    private final SheetLine header;
+    private final int amounts;
+    private final List<Integer> rivals = new ArrayList<>();
+    private final List<Integer> signs = new ArrayList<>();
+    private Optional<String> complaint = Optional.empty();
+
+    /** @param amounts the place of the column that is read, or -1 */
+    RivalColumns(SheetKind kind, SheetLine header, int amounts) {
+        this.header = header;
+        this.amounts = amounts;
+        List<String> folded = header.asHeadings();
+        for (int place = 0; amounts >= 0 && place < folded.size(); place++) {
+            if (SIGNS.matcher(folded.get(place)).matches()) {
+                signs.add(place);
+            } else if (place != amounts && isRival(kind, folded.get(amounts), folded.get(place))) {
+                rivals.add(place);
+            }
+        }
+    }
+
+    private static boolean isRival(SheetKind kind, String own, String heading) {
+        Column read = kind.summed().orElseThrow();
+        if (kind.isRegister() && OTHER_THAN_A_BALANCE.matcher(heading).matches()) {
+            return false;
+        }
+        return (own.startsWith("credits") && BESIDE_CREDITS.matcher(heading).matches())
+                || (!own.startsWith(read.name()) && read.doubtful().stream().anyMatch(heading::matches));
+    }
+
+    void note(SheetLine line, long amount) {
+        for (int place : signs) {
+            String sign = Column.fold(line.cell(place));
+            if (amount != 0
+                    && (isFormula(line, place)
+                            || !(amount < 0 ? DEBIT : CREDIT).matcher(sign).matches())) {
+                complain("the column '" + header.cell(place)
+                        + "' is not read: write each debt with a minus, and remove it");
+            }
+        }
+        for (int place : rivals) {
+            String cell = line.cell(place);
+            if (isFormula(line, place) || !(NO_AMOUNT.matcher(cell).matches() || cell.equals(line.cell(amounts)))) {
+                complain("'" + header.cell(amounts) + "' and '" + header.cell(place)
+                        + "' could both be the amount: rename the one that is not");
+            }
+        }
+    }
+
+    /** In a column that is not read it is not evaluated, so it could give anything. */
+    private static boolean isFormula(SheetLine line, int place) {
+        return line.storedAt(place).filter(XlsxCell::isFormula).isPresent();
+    }
+
+    private void complain(String words) {
+        complaint = complaint.or(() -> Optional.of("line " + header.number() + ": " + words));
+    }
+
+    void requireNone() {
+        require(complaint.isEmpty(), complaint.orElse(""));
+    }
+}
