@@ -118,7 +118,9 @@ public final class SealedReferences {
     /** For a line of this account. Empty if its reference is plain, erased, or for none of these keys, or if no node gives it. */
     public Optional<Opening> open(StatementLine line) {
         try {
-            return devices.isEmpty() ? Optional.empty() : heldIn(line).flatMap(this::unseal).map(Unsealed::opening);
+            return devices.isEmpty()
+                    ? Optional.empty()
+                    : heldIn(line).flatMap(this::unseal).map(Unsealed::opening);
         } catch (CompletionException _) {
             return Optional.empty();
         }
@@ -179,7 +181,8 @@ public final class SealedReferences {
 
     private boolean isGivenTo(PublicKey key, Held held) {
         return held.envelope.isAddressedTo(key)
-                || sharesAbout(held, key).anyMatch(share -> share.secretOf(held.sealed.post()).isPresent());
+                || sharesAbout(held, key)
+                        .anyMatch(share -> share.secretOf(held.sealed.post()).isPresent());
     }
 
     /** Also if the key has a share that this device cannot read. */
@@ -260,7 +263,8 @@ public final class SealedReferences {
     /** Lets a key that joins or replaces the signer's read all that this can, or throws. Gives how many references it lacked. */
     public long handOver(PublicKey device, Function<Operation, Action> sign) {
         // With this client's own keys, which can then tell what the other has been given.
-        List<PublicKey> readers = Stream.concat(Stream.of(device), presentDevices()).toList();
+        List<PublicKey> readers =
+                Stream.concat(Stream.of(device), presentDevices()).toList();
         return share(account, readers, held -> !isGivenTo(device, held), sign);
     }
 
@@ -272,9 +276,11 @@ public final class SealedReferences {
     /** How many references open for a key that leaves, and for none that stays. It throws if no node gives one. */
     public long strandedBy(KeyChange change) {
         return linesWith(account)
-                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, line -> heldIn(line)
-                        .filter(held -> change.staying().stream().noneMatch(key -> isGivenTo(key, held))
-                                && change.leaving().stream().anyMatch(key -> mayBeGivenTo(key, held)))))
+                .gather(Gatherers.mapConcurrent(
+                        READS_AT_ONCE,
+                        line -> heldIn(line)
+                                .filter(held -> change.staying().stream().noneMatch(key -> isGivenTo(key, held))
+                                        && change.leaving().stream().anyMatch(key -> mayBeGivenTo(key, held)))))
                 .filter(Optional::isPresent)
                 .count();
     }
