@@ -349,6 +349,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 ## Version 4
 
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
+- [backups](v4-backups-of-different-times.md) Sound backups of different times restored nothing
+- [disasters](v4-disasters-of-every-version.md) Two open disasters, and disasters of every version
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true

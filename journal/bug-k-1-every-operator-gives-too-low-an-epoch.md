@@ -6,4 +6,4 @@
 
 **Open, and no fix is possible.** Let no node that takes part hold a trace of the later epoch, the planner hide every offer that does, and every operator type an earlier epoch than was told. Each command then has the very disk, folder and arguments that it has in an honest rescue of the earlier epoch, in which it must sign.
 
-**Test.** `RescuePlansTest.norIfEveryOperatorPassesThatWordOver`, which is expected to fail.
+**Test.** `RescuePlansTest.butItIsIfEveryOperatorPassesThatWordOver` holds the limit.

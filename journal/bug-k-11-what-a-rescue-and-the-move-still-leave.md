@@ -12,6 +12,6 @@ and compares all of those with the new history. Carol's part of `web/browser/res
 
 **k-61. A client whose roster has mostly retired needs the restart's hash from a person.** What it is shown is just what the retired keys could forge, so any rule that follows it by itself would follow them too. The
 same holds where the lost branch's clocks ran ahead: an abandoned restart stays certified, and only time tells the two apart. That client goes over once the true history has passed the time that it saw.
-`RescuedClientTest.aClientWhoseRosterHasMostlyRetired…` is expected to fail. We looked for anything else that such a client holds. Its nodes' addresses prove nothing, since it cannot authenticate a node, and the keys that it still trusts have signed nothing in the true history. So only a person can tell it.
+`RescuedClientTest.aRestartThatRetiredKeysCouldHaveMade…` holds the limit. We looked for anything else that such a client holds. Its nodes' addresses prove nothing, since it cannot authenticate a node, and the keys that it still trusts have signed nothing in the true history. So only a person can tell it.
 
 **k-55. The move paused for up to 81 s on starved machines.** That is a matter of speed, and was not measured again.

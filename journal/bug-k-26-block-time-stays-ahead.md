@@ -26,4 +26,4 @@ On real nodes, a restart 3 s after the leap stopped the network for all 70 s of 
 1. Let all nodes stop, and start again with clocks that read a year later. Whether a year has passed or not, every disk, clock and message is the same. If it has, the network must go on, and date its blocks by those clocks. So it does if it has not.
 2. A block of that date proves to members that their actions have expired, that polls have ended, and that statements up to it are complete. They pay again and seat boards by those proofs. A later block with an earlier time would make all three false.
 
-`BeyondTheFaultModelTest.paymentsAreDatedRightOnceTheClocksAre` is therefore expected to fail.
+`BeyondTheFaultModelTest.blockTimeThatRanAheadStandsStill…` holds the limit.

@@ -15,4 +15,4 @@
 | Two liars and the lured node | Stay |
 | Honest signers of a true rescue, whose two other signers have crashed | Go over, or the network has no supermajority |
 
-The messages are the same, so no rule is right in both. Only the first needs a second disaster, and the node then sets its ledger aside and saves its blocks. Operators avoid it by going on through a new rescue. `norIfItHearsThoseBeforeItsHonestPeers` is expected to fail.
+The messages are the same, so no rule is right in both. Only the first needs a second disaster, and the node then sets its ledger aside and saves its blocks. Operators avoid it by going on through a new rescue. `butItDoesIfItHearsThoseBeforeItsHonestPeers` holds the limit.

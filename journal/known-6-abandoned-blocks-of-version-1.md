@@ -13,7 +13,7 @@ So true blocks also no longer wait for their seal. To refuse all that is not sea
 
 | What stays | Why |
 |---|---|
-| A true block is refused if later ones were lost before a seal or the epoch's end, or if those are more than 256 answers away. `aTrueOneIsBelievedThough…` is expected to fail | With a link gone, all that anybody holds would be the same if that block were the abandoned one. A saved receipt still verifies offline |
+| A true block is refused if later ones were lost before a seal or the epoch's end, or if those are more than 256 answers away. `aTrueOneIsRefusedToo…` holds that | With a link gone, all that anybody holds would be the same if that block were the abandoned one. A saved receipt still verifies offline |
 | A client that has not seen version 3, or checks a file offline, believes an abandoned block | All that it has seen, it would also see in a network that had gone on in the abandoned epoch, or whose nodes cannot answer |
 
 By reading, a seat that imports such a block from an archive for its shards goes by the certificate. The seal is wrong only if a supermajority reads the same abandoned blocks.

@@ -50,13 +50,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue under version 1 has abandoned epochs 1 and 2, and begun epoch 1 again. The network has since reached version 3. */
 class AbandonedEpochTest {
@@ -188,17 +186,13 @@ class AbandonedEpochTest {
         assertThat(asked).hasValue(256);
     }
 
+    /** A limit in the guarantees: nothing links it to the chain any more, so it might be the abandoned one. */
     @Test
-    @ExpectedToFail(
-            value = "known-6: nothing links it to the chain any more",
-            withExceptions = CompletionException.class)
-    void aTrueOneIsBelievedThoughALaterBlockWasLostUnsealed() {
+    void aTrueOneIsRefusedTooIfALaterBlockWasLostUnsealed() {
         CertifiedHeader shown = trueBlocks.getFirst();
         var lost = new Problem(Problem.Code.ARCHIVED, "it lacks block 14");
 
-        assertThat(receiptFrom(shown, height -> height < 13 ? twoAfter(height) : lost)
-                        .block())
-                .isEqualTo(shown);
+        assertIsRefused(shown, height -> height < 13 ? twoAfter(height) : lost);
     }
 
     private Response twoAfter(long height) {

@@ -172,17 +172,14 @@ final class ShardedNetwork {
                     .map(answer -> delay.apply(question).thenCompose(_ -> answer)));
         }
 
+        Stripes stripes() {
+            return new Stripes(
+                    seat.id(), new ShardShelf(shards), seats(), Seats.Urgency.READ, new LedgerView(ledger), _ -> true);
+        }
+
         /** As its members read it. */
         SealedHistory history() {
-            return new SealedHistory(
-                    new Stripes(
-                            seat.id(),
-                            new ShardShelf(shards),
-                            seats(),
-                            Seats.Urgency.READ,
-                            new LedgerView(ledger),
-                            _ -> true),
-                    _ -> {});
+            return new SealedHistory(stripes(), _ -> {});
         }
 
         private CompletableFuture<byte[]> answer(ShardQuestion question) {

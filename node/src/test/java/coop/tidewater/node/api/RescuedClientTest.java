@@ -21,14 +21,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each scripted node stands for one history of the same network. */
 @Timeout(120)
@@ -127,22 +125,7 @@ class RescuedClientTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-11: retired keys could show it just the same (k-61)",
-            withExceptions = CompletionException.class)
-    void aClientWhoseRosterHasMostlyRetiredGoesOverByItself() {
-        restart(rescued, 1);
-        pay(rescued, 30);
-        LedgerClient client = clientOf(rescued);
-        client.verifier().learn(lost.ledger.genesis());
-        client.verifier().learn(retiringThreeKeys());
-
-        assertThat(client.nodes().getFirst().read(PAYEE, 0).join().value()).isPresent();
-    }
-
-    @Test
     void aRestartThatRetiredKeysCouldHaveMadeNeedsTheOwnersWord() {
-
         BlockHeader restart = restart(rescued, 1);
         pay(rescued, 30);
         LedgerClient client = clientOf(rescued);
