@@ -11,6 +11,6 @@
 | Where it stays | Why | Expected to fail |
 |---|---|---|
 | PostgreSQL's log | The server reuses it in its own time. An unlogged table would come back empty after a crash | `MirrorTest.andItsLog` |
-| A rescue's shared folder | The plan holds the texts, and every operator's `finish` needs it. None knows that it is the last, and a node has no way to the folder or its copies. Deleting one's own offer would leave the same texts in the plan | `RescuePlansTest.norInTheSharedFolder` |
+| A rescue's shared folder | The plan holds the texts, and every operator's `finish` needs it. None knows that it is the last, and a node has no way to the folder or its copies. Deleting one's own offer would leave the same texts in the plan | `RescuePlansTest.butTheSharedFolderKeepsIt…` |
 | A deleted record's value | It is in a signed action, whose hash is certified. Records would need erasable bodies, as posts have, in a new operation | `SpaceRecordsTest.aDeletedValueLeaves…` |
 | A liar's malformed item | No fix is possible: the liar can put the text into a valid action just as well | None |

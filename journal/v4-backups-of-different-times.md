@@ -34,5 +34,6 @@ its own backup, the sealed edition, or more seats than can be lying. A forged ed
 
 - We believed any edition only on those terms, and an existing test failed: of eight seats two had backups, which was enough to read all, but too few to convince the six others. Posts and blocks prove themselves.
 - Going on to the next source after any failure brought back a text whose erasure a rescue had given up, from a whole copy. An existing test caught it. That one failure now ends the try.
+- A byte was first taken in the seat's own variant. Where the honest shards left that open, a forger's filled it in, even if it came last, and only one seat of three got the posts. It is now taken in the variant that is determined first.
 
 **Tests.** `BeyondAThirdTest.alsoBackupsOfDifferentTimes` and `evenIfASeatHasNone` were seen to fail, with 0 posts. `aSeatThatForgesAnEdition…` has a mutant, and `MixedStripeTest` the algebra.

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.shards;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class MixedStripe {
 
     /**
      * @param versions where they contradict each other, the earlier are believed
-     * @return each byte in the earliest of its variants that the cells determine, or else zero
+     * @return each byte in that variant which the fewest of them determine, or else zero
      */
     public static byte[] decode(StripeLayout layout, List<Version> versions) {
         var stripe = new MixedStripe(layout, versions);
@@ -88,6 +89,7 @@ public final class MixedStripe {
     private void decodeColumns(int row, List<Integer> columns, List<List<Integer>> variants) {
         var numbers = new LinkedHashMap<Unknown, Integer>();
         var byPivot = new HashMap<Integer, Equation>();
+        var foundPlaces = new HashSet<Integer>();
         for (int version = 0; version < versions.size(); version++) {
             List<Integer> own = variants.get(version);
             int[] unknownAt = IntStream.range(0, own.size())
@@ -100,15 +102,15 @@ public final class MixedStripe {
                     eliminate(equationOf(cell, plane, columns, unknownAt), byPivot);
                 }
             }
-        }
-        numbers.reversed().forEach((unknown, number) -> {
-            Equation solved = byPivot.get(number);
-            if (solved != null && solved.unknowns.cardinality() == 1) {
-                for (int index = 0; index < columns.size(); index++) {
-                    bytes[offsetOf(row, columns.get(index), unknown.place)] = solved.sums[index];
+            numbers.forEach((unknown, number) -> {
+                Equation solved = byPivot.get(number);
+                if (solved != null && solved.unknowns.cardinality() == 1 && foundPlaces.add(unknown.place)) {
+                    for (int index = 0; index < columns.size(); index++) {
+                        bytes[offsetOf(row, columns.get(index), unknown.place)] = solved.sums[index];
+                    }
                 }
-            }
-        });
+            });
+        }
     }
 
     private Equation equationOf(Cell cell, int plane, List<Integer> columns, int[] unknownAt) {
