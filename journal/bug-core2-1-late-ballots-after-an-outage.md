@@ -38,3 +38,5 @@ That is too few to tell the two apart, and the ballot often missed the stalled r
 **Cost.** A lying judge, or one with a fast clock, delays its block's ballots by six rounds. If those take over 20 s, a ballot can miss the close by that.
 
 **Still open:** the stall began in the last 20 s, or the judge's clock is wrong too. With three nodes running, the carrier is itself the judge of one round in three. Only a later round's events could close that.
+
+Version 4 replaces this by [running time](v4-running-time.md).

@@ -17,3 +17,5 @@
 **Cost.** A node whose clock is fast by some time cannot get ballots counted for that long before a poll closes. Its members' clients must ask another node.
 
 **Other deadlines** still go by block time alone. An action's expiry is defined so, and its proof of having expired holds. An invitation can be taken up, and an objection made, as much too late as the block lags.
+
+Version 4 replaces this by [running time](v4-running-time.md).

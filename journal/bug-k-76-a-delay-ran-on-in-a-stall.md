@@ -27,3 +27,5 @@ Only the replay and the words for a receipt had to change. Version 2's command v
 **The same elsewhere,** by reading: the first blocks after version 1 convert its state, and drop the rent of the months in which it stood still, with or without a position. Those are version 2's blocks, and must replay as they were.
 
 **`Demo` stays.** A demo's leap and a stall are the same blocks. A test with a running delay that is taken out of a demo would wait for a delay that never ends, and one without never meets the rule.
+
+Version 4 replaces this by [running time](v4-running-time.md).

@@ -1,7 +1,20 @@
 /** Rolls, polls and ballots, as the ledger holds them. */
 import { Board, Bylaws } from "./access.ts";
 import { KeyNumber } from "./tree.ts";
-import { choice, type Decoded, fixed, flag, list, optional, record, textOfUpTo, varint, where } from "./wire.ts";
+import {
+  choice,
+  type Decoded,
+  fixed,
+  flag,
+  list,
+  mapped,
+  optional,
+  record,
+  textOfUpTo,
+  trailing,
+  varint,
+  where,
+} from "./wire.ts";
 
 export const ROLL_PART = 1_024;
 /** So many accounts share an entry of a roll. */
@@ -52,8 +65,7 @@ export const Roll = record({
 });
 export type Roll = Decoded<typeof Roll>;
 
-/** `votes` are for each option, and final in any block whose time is `closes` or later. */
-export const Poll = record({
+const StoredPoll = record({
   convener: varint,
   roll: varint,
   voters: varint,
@@ -64,14 +76,35 @@ export const Poll = record({
   ballots: varint,
   votes: list(varint, MAX_OPTIONS),
   isClearing: flag,
+  announced: trailing(varint),
 });
+
+/**
+ * `votes` are for each option, and final in any reading whose time is `closes` or later. It was `announced` to close at that time, and
+ * each stall since has added to `closes`, even after the close.
+ */
+export const Poll = mapped(
+  StoredPoll,
+  (stored) => ({ ...stored, announced: stored.announced ?? stored.closes }),
+  (poll) => ({ ...poll, announced: poll.announced === poll.closes ? undefined : poll.announced }),
+);
 export type Poll = Decoded<typeof Poll>;
+
+export const pollPutOff = (poll: Poll, millis: bigint): Poll => ({ ...poll, closes: poll.closes + millis });
 
 /** Abstentions count against a slate. */
 export const isWon = ({ election, closes, quorum, ballots, votes: [inFavour = 0n] }: Poll, time: bigint) =>
   election !== undefined && time >= closes && ballots >= quorum && 2n * inFavour > ballots;
 
 export const Constitution = record({ bylaws: optional(Bylaws), term: varint, busyUntil: varint, notBefore: varint });
+export type Constitution = Decoded<typeof Constitution>;
+
+/** Zero is no deadline. */
+export const constitutionPutOff = ({ busyUntil, notBefore, ...rest }: Constitution, millis: bigint): Constitution => ({
+  ...rest,
+  busyUntil: busyUntil && busyUntil + millis,
+  notBefore: notBefore && notBefore + millis,
+});
 
 /** A poll and a voter; or a roll, and the first account of a page of it. */
 export const PollKey = record({ number: KeyNumber, account: KeyNumber });

@@ -3,7 +3,7 @@
 import { ROLES } from "./actions.ts";
 import { Claim, ClaimKey } from "./claims.ts";
 import { Key } from "./crypto.ts";
-import { BallotPaper, Constitution, Poll, PollKey, Roll } from "./polls.ts";
+import { BallotPaper, Constitution, constitutionPutOff, Poll, PollKey, pollPutOff, Roll } from "./polls.ts";
 import { KeyText, SpaceRecord } from "./records.ts";
 import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
@@ -53,7 +53,7 @@ export const sorts = {
   offers: ofAccount(34, ClaimKey, Claim),
   settled: ofAccount(35, ClaimKey, Claim),
   /** A treasury's bylaws. */
-  constitution: ofAccount(70, Nothing, Constitution),
+  constitution: { ...ofAccount(70, Nothing, Constitution), putOff: constitutionPutOff },
   /** Moderators and admins are among them. */
   members: byNumber(16, "spaces", choice(ROLES)),
   /** With the admins. */
@@ -62,9 +62,9 @@ export const sorts = {
   /** How many rolls and polls a space has had. They are numbered together. */
   pollCount: ofSpace(64, Nothing, KeyNumber),
   rolls: byNumber(65, "spaces", Roll),
-  polls: byNumber(66, "spaces", Poll),
+  polls: { ...byNumber(66, "spaces", Poll), putOff: pollPutOff },
   /** By treasury, for those whose officers are elected in the space. */
-  bylaws: byNumber(67, "spaces", Constitution),
+  bylaws: { ...byNumber(67, "spaces", Constitution), putOff: constitutionPutOff },
   /** `votersOf` and `ballotsOf` read these two. */
   voters: ofSpace(68, PollKey, bytes),
   ballots: ofSpace(69, PollKey, BallotPaper),

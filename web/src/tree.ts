@@ -27,6 +27,8 @@ export interface Sort<K, V> {
   readonly owners: "accounts" | "spaces" | "coops";
   readonly key: Codec<K>;
   readonly value: Codec<V>;
+  /** For values with deadlines, which are stored in running time. */
+  putOff?(value: V, millis: bigint): V;
 }
 
 export interface Range<K, V> {

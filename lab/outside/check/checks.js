@@ -128,6 +128,9 @@ export const checks = {
   },
 
   *'P4 a read shows its position'(history) {
+    for (const read of history.isWhole ? history.all('read') : []) {
+      if (read.height <= history.height && 'stalled' in read && read.stalled !== history.stalledAt(read.height)) yield { read, stalled: history.stalledAt(read.height) };
+    }
     const model = new Model();
     const reads = history.all('read').toSorted((a, b) => b.position - a.position);
     // Payments and rulings take positions too, but a read is always at the end of a block.
@@ -265,6 +268,7 @@ function enactedChanges(history) {
 /** Applies the final order to the model. Yields each action once it is applied, with the keys that its account had before. */
 function* replay(history, model) {
   for (const placed of history.isWhole ? history.order : []) {
+    model.passStalls(history.stalledAt(placed.block.height));
     const keys = model.accessOf(placed.action.signer, placed.block.time)?.keys;
     model.account(placed.action.signer).used.add(placed.action.number);
     yield { placed, keys, wrongOutcome: model.apply(placed.action, placed, placed.block) };

@@ -2,6 +2,9 @@ import { Reader, sha256 } from '../protocol/encoding.js';
 import { paymentsOf } from '../protocol/proofs.js';
 import * as shapes from '../protocol/shapes.js';
 
+/** The standard one, which `commons coop found` gives. */
+const LONGEST_GAP_MILLIS = 20_000;
+
 /** Whether a reply is of a process that was started then or later. It may be logged long after it came, but a connection ends with its process. */
 export const isOfProcessSince = (startedAt, { connectedAt, at }) => (connectedAt ?? at) > startedAt;
 
@@ -20,6 +23,9 @@ export class History {
     this.placeOf = new Map(this.order.flatMap((each) => [each, ...each.payments]).map((each) => [each.id, each]));
     // A ruling takes a block's last position.
     for (const { rulingId: id, position } of this.chain) if (id) this.placeOf.set(id, { id, position, verdict: 0, created: 0 });
+    this.stalls = this.chain.slice(1)
+      .map(({ height, time, version }, index) => ({ height, version, millis: time - this.chain[index].time }))
+      .filter(({ version, millis }) => version >= 4 && millis > LONGEST_GAP_MILLIS);
     this.position = this.chain.at(-1)?.position ?? 0;
     this.height = this.chain.at(-1)?.height ?? 0;
     this.isWhole = this.chain[0]?.height === 1;
@@ -27,6 +33,10 @@ export class History {
 
   all(kind) {
     return this.#byKind.get(kind) ?? [];
+  }
+
+  stalledAt(height) {
+    return this.stalls.filter((stall) => stall.height <= height).reduce((sum, { millis }) => sum + millis, 0);
   }
 
   /** Leaves out what nodes said while they were set to lie. */

@@ -279,6 +279,7 @@ const plants = {
       const read = record.any('read', ({ array, position }) => array === 'acceptedTenants' && position <= record.truth.position);
       record.change(read, { value: { tenants: [0, ...read.value.tenants] } });
     },
+    'a stall is made up': (record) => record.change(record.any('read', ({ height }) => height <= record.truth.height), { stalled: 1 }),
     'a tally is miscounted': (record) => record.misreadRows('polls', (rows) => rows.with(0, rows[0].with(-1, [9, 0, 0]))),
     'a record is left out': (record) => record.misreadRows('records', (rows) => rows.slice(1)),
     'a ballot is left out': (record) => record.misreadRows('ballots', (rows) => rows.slice(1)),

@@ -24,9 +24,14 @@ export class Polls {
     [this.#model, this.#approval] = [model, approval];
   }
 
-  shown(list, space) {
+  putOff(millis) {
+    for (const poll of this.#items.flat()) if (poll?.ballots) poll.closes += millis;
+    for (const adopted of this.#bylaws.values()) adopted.notBefore &&= adopted.notBefore + millis;
+  }
+
+  shown(list, space, stalled) {
     const polls = this.#of(space).flatMap((poll, number) => (poll?.ballots ? [{ ...poll, number }] : []));
-    if (list === 'polls') return polls.map((poll) => [poll.number, poll.question, poll.voters.size, poll.quorum, poll.closes, poll.ballots.size, votesOf(poll)]);
+    if (list === 'polls') return polls.map((poll) => [poll.number, poll.question, poll.voters.size, poll.quorum, poll.closes - stalled, poll.announced, poll.ballots.size, votesOf(poll)]);
     return polls.flatMap(({ number, ballots }) => [...ballots].sort(([a], [b]) => a - b).map(([voter, { choices }]) => [number, voter, choices]));
   }
 
@@ -122,7 +127,7 @@ export class Polls {
   }
 
   #add({ signer, space, roll, question, quorum, closes, slate, bylaws }) {
-    const poll = { maker: signer, space, roll, question, quorum, closes, slate, bylaws, voters: new Set(this.#of(space)[roll]?.voters), ballots: new Map() };
+    const poll = { maker: signer, space, roll, question, quorum, closes, announced: closes, slate, bylaws, voters: new Set(this.#of(space)[roll]?.voters), ballots: new Map() };
     this.#of(space).push(poll);
     return poll;
   }

@@ -49,8 +49,8 @@ const keyNumber = (r) => parseInt(r.bytes().toString('hex') || '0', 16);
 
 const ROWS = {
   polls(key, value) {
-    const { question, voters, quorum, closes, ballots, votes } = Reader.whole(value, shapes.poll);
-    return [keyNumber(key), question, voters, quorum, closes, ballots, votes];
+    const { question, voters, quorum, closes, announced, ballots, votes } = Reader.whole(value, shapes.poll);
+    return [keyNumber(key), question, voters, quorum, closes, announced ?? closes, ballots, votes];
   },
   ballots: (key, value) => [keyNumber(key), keyNumber(key), Reader.whole(value, shapes.ballot).choices],
   records: (key, value, length) => [key.take(length).toString(), Reader.whole(value, shapes.spaceRecord)],
@@ -91,6 +91,12 @@ function openPost(number, proof, header) {
   const record = erased.includes(number % 65_536) ? { ...post, bodyHash: null } : post;
   demand(record?.bodyHash ? sha256(proof.body) === record.bodyHash : proof.body.length === 0, 'the body is not that of the post');
   return record;
+}
+
+/** The sum of the stalls so far. The deadlines of polls and delays are stored less that. */
+export function stalledIn({ summary }) {
+  const last = summary.later?.at(-1);
+  return last?.root === sha256(text('commons/stalls/1')) ? last.count : 0;
 }
 
 function leafOfAccount(record) {

@@ -20,7 +20,7 @@ const unit = (r) => ({ singular: r.text(), plural: r.text(), sign: r.text(), dec
 export const genesis = (r) =>
   r.withBytes(() => {
     const head = { name: r.text(), roster: roster(r), time: r.varint(), flags: r.octet(), gatherMillis: r.varint(), intervalMillis: r.varint(), stateRoot: r.hex() };
-    return { ...head, unit: head.flags & 2 ? unit(r) : null };
+    return { ...head, unit: head.flags & 2 ? unit(r) : null, longestGap: head.flags & 4 ? r.varint() : null };
   });
 
 const limit = (r) => ({ bytes: r.varint(), refillPerHour: r.varint() });
@@ -67,6 +67,7 @@ const question = (r) => ({ text: r.text(), options: r.list(() => r.text()), most
 export const poll = (r) => ({
   convener: r.varint(), roll: r.varint(), voters: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint(),
   election: r.optional(() => ({ slate: slate(r), bylaws: bylaws(r), term: r.varint() })), ballots: r.varint(), votes: r.list(number), isClearing: r.flag(),
+  announced: r.isDone ? null : r.varint(),
 });
 export const ballot = (r) => ({ choices: r.list(number), keyMark: r.hex(8) });
 

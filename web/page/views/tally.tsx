@@ -5,7 +5,7 @@ import { counted, figure, slateWords, when } from "../words.ts";
 function standingOf({ poll, time }: CheckedTally): string {
   if (time < poll.closes) return `Open until ${when(poll.closes)}, so this is not final.`;
   const result = poll.election ? ` The slate has ${isWon(poll, time) ? "won" : "lost"}.` : "";
-  return `Closed at ${when(poll.closes)}, ${poll.ballots >= poll.quorum ? "with" : "without"} its quorum.${result}`;
+  return `Closed ${poll.closes === poll.announced ? "at" : "no earlier than"} ${when(poll.announced)}, ${poll.ballots >= poll.quorum ? "with" : "without"} its quorum.${result}`;
 }
 
 export function Tally(tally: CheckedTally) {

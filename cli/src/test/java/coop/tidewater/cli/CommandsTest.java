@@ -113,7 +113,7 @@ class CommandsTest {
                 .forEach(id -> terminal.succeeds(
                         "" + id, "coop init --share @shared --id " + id + " --address host" + id + ":1"));
         Path shared = terminal.folder().resolve("shared");
-        Files.writeString(shared.resolve("network.conf"), "name = Demo\ntime = 2026-01-01T00:00:00Z\n");
+        Files.writeString(shared.resolve("network.conf"), "name = Demo\nversion = 2\ntime = 2026-01-01T00:00:00Z\n");
         assertThat(terminal.fails("0", "coop found @shared")).contains("choose another");
         Files.writeString(shared.resolve("network.conf"), "name = Tidewater\ntime = 2026-01-01T00:00:00Z\n");
 

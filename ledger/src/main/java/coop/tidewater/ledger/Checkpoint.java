@@ -9,6 +9,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 
 /**
@@ -17,13 +18,15 @@ import coop.tidewater.protocol.wire.Decoder;
  *
  * @param ordinal how many segments of the {@link ReceiptIndex} are closed. Every snapshot closes one, so it also tells those apart
  * @param restoredMillis the time of the last block that was reached by a snapshot, or 0
+ * @param stalledMillis as in the {@link StateSummary}. No table holds it
  */
-public record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis) {
+public record Checkpoint(
+        Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis, long stalledMillis) {
     /** How long a member can count on getting an action's receipt again. */
     private static final long RECEIPT_MEMORY_MILLIS = 10 * 60_000;
 
     public static Checkpoint founding(Genesis genesis, long postCount) {
-        return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0);
+        return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0, 0);
     }
 
     /** A store that has none is empty, and so holds no state with the genesis's root. */
@@ -37,17 +40,29 @@ public record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCou
         return checkpoint;
     }
 
-    Checkpoint next(Anchor block, long posts, boolean closesSegment) {
-        return new Checkpoint(network, closesSegment ? ordinal + 1 : ordinal, block, posts, restoredMillis);
+    Checkpoint next(Anchor block, StateSummary state, boolean closesSegment) {
+        return new Checkpoint(
+                network,
+                closesSegment ? ordinal + 1 : ordinal,
+                block,
+                state.posts().count(),
+                restoredMillis,
+                state.stalledMillis());
     }
 
-    Checkpoint restoredTo(Anchor block, long posts) {
+    Checkpoint restoredTo(Anchor block, StateSummary state) {
         long millis = block.header().position() == 0 ? 0 : block.header().timeMillis();
-        return new Checkpoint(network, ordinal + 1, block, posts, millis);
+        return new Checkpoint(network, ordinal + 1, block, state.posts().count(), millis, state.stalledMillis());
     }
 
     private static Checkpoint decode(Decoder in) {
-        return new Checkpoint(Hash.decode(in), in.varint(), Anchor.decode(in), in.varint(), in.varint());
+        return new Checkpoint(
+                Hash.decode(in),
+                in.varint(),
+                Anchor.decode(in),
+                in.varint(),
+                in.varint(),
+                in.remaining() > 0 ? in.varint() : 0);
     }
 
     public Run toRun() {
@@ -55,6 +70,10 @@ public record Checkpoint(Hash network, long ordinal, Anchor anchor, long postCou
             network.encode(out);
             anchor.encode(out.varint(ordinal));
             out.varint(postCount).varint(restoredMillis);
+            // Until the vote for version 4 there is none, and the release before can still read this.
+            if (stalledMillis > 0) {
+                out.varint(stalledMillis);
+            }
         });
     }
 

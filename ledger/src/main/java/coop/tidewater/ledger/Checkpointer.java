@@ -117,7 +117,7 @@ public final class Checkpointer {
         // The index must reach equally far back in actions, however often checkpoints come for other reasons.
         boolean closesSegment = state.anchor().header().position() / cadence.actionsPerCheckpoint()
                 != checkpoint.anchor().header().position() / cadence.actionsPerCheckpoint();
-        checkpoint = checkpoint.next(state.anchor(), state.certifiedPostCount(), closesSegment);
+        checkpoint = checkpoint.next(state.anchor(), state.certifiedSummary(), closesSegment);
         sinceCheckpoint.add(checkpoint.toRun());
         vault.lines().closeVolume();
         sinceCheckpoint.add(state.takeMissingBodies());

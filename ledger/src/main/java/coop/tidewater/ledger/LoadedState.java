@@ -13,6 +13,7 @@ import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.state.RunningTime;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -56,7 +57,13 @@ public record LoadedState(
         State state;
         try {
             index.reopen();
-            state = new State(vault.store(), vault.disk(), checkpoint.anchor(), checkpoint.postCount(), cells.get());
+            state = new State(
+                    vault.store(),
+                    vault.disk(),
+                    checkpoint.anchor(),
+                    checkpoint.postCount(),
+                    new RunningTime(checkpoint.stalledMillis()),
+                    cells.get());
         } catch (NotHeldException notWhole) {
             free.run();
             return Optional.empty();

@@ -210,7 +210,7 @@ final class StateHolder {
      */
     private void arriveAt(Target goal, StateSummary summary, Optional<KeptCells> cells) {
         Checkpoint last = Checkpoint.read(vault.store(), genesis);
-        Checkpoint checkpoint = last.restoredTo(goal.block, summary.posts().count());
+        Checkpoint checkpoint = last.restoredTo(goal.block, summary);
         vault.disk().drain();
         Lineage lineage = vault.history().lineageAfter(goal.block.header(), goal.changes);
         LoadedState loaded = cells.flatMap(

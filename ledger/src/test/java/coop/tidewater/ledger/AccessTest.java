@@ -36,7 +36,7 @@ class AccessTest {
     private static final Operation PAYMENT = new Operation.Transfer(1, 1);
     private static final Operation RENT = new Operation.Collect(OWNER, "rent", LANDLORD, 30);
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(1));
     private final Ledger ledger = town.open();
 
     @Test
@@ -44,13 +44,13 @@ class AccessTest {
         appointGuardians(5, 6, 7);
         assertThat(trustee(5, recover(FRESH))).contains(Verdict.DONE);
         assertThat(own(PHONE, PAYMENT)).as("one guardian locks at once").isEmpty();
-        town.pass(10 * DELAY.toMillis());
+        town.run(ledger, 10 * DELAY.toMillis());
         assertThat(own(FRESH, PAYMENT)).as("but takes nothing").isEmpty();
 
         trustee(6, recover(FRESH));
-        town.pass(DELAY.toMillis() - 1);
+        town.run(ledger, DELAY.toMillis() - 1);
         assertThat(own(FRESH, PAYMENT)).isEmpty();
-        town.pass(1);
+        town.run(ledger, 1);
         assertThat(own(PHONE, PAYMENT)).isEmpty();
         assertThat(own(FRESH, PAYMENT)).contains(Verdict.DONE);
         assertThat(account().key()).isEqualTo(FRESH.publicKey());
@@ -69,14 +69,14 @@ class AccessTest {
         own(STOLEN, recover(STOLEN));
         own(PHONE, recover(PHONE));
         trustee(5, recover(PHONE));
-        town.pass(10 * DELAY.toMillis());
+        town.run(ledger, 10 * DELAY.toMillis());
         assertThat(own(PHONE, PAYMENT)).as("two of four votes are too few").isEmpty();
         assertThat(own(STOLEN, PAYMENT)).isEmpty();
 
         trustee(6, recover(PHONE));
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
         own(STOLEN, vote(Motion.HALT));
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
         assertThat(own(PHONE, PAYMENT)).as("the thief cannot restart the delay").contains(Verdict.DONE);
         assertThat(own(STOLEN, vote(Motion.HALT))).isEmpty();
         assertThat(trustee(LANDLORD, RENT)).as("the thief's mandate").contains(Verdict.MANDATE_HELD);
@@ -89,7 +89,7 @@ class AccessTest {
         Operation removal = vote(new Motion.Revoke(Town.keyOf(5).publicKey()));
         own(PHONE, removal);
         trustee(6, removal);
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         assertThat(own(PHONE, PAYMENT)).contains(Verdict.DONE);
         assertThat(account().extended()).isEmpty();
         assertThat(account().usage().of(Quota.MEMORY)).isZero();
@@ -104,7 +104,7 @@ class AccessTest {
             assertThat(trustee(guardian, PAYMENT)).isEmpty();
             assertThat(trustee(guardian, recover(FRESH))).contains(Verdict.DONE);
         }
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         assertThat(own(FRESH, PAYMENT)).contains(Verdict.DONE);
         assertThat(IntStream.range(0, 200)
                         .filter(_ -> trustee(5, vote(Motion.WITHDRAW)).isPresent()))
@@ -144,7 +144,7 @@ class AccessTest {
                 .contains(Verdict.OVER_BUDGET);
         assertThat(trustee(5, recover(FRESH))).contains(Verdict.DONE);
         assertThat(trustee(6, recover(FRESH))).contains(Verdict.DONE);
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         // Its numbers have no gaps, so it needs no page for them.
         assertThat(own(FRESH, PAYMENT)).contains(Verdict.DONE);
     }
@@ -186,7 +186,7 @@ class AccessTest {
 
         trustee(5, recover(FRESH));
         trustee(6, recover(FRESH));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         assertThat(own(FRESH, PAYMENT)).contains(Verdict.DONE);
     }
 
@@ -195,7 +195,7 @@ class AccessTest {
         appointGuardians(5, 6, 7);
         trustee(5, recover(FRESH));
         trustee(6, recover(FRESH));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
 
         assertThat(trustee(7, recover(FRESH))).contains(Verdict.UNFIT_CHANGE);
         assertThat(trustee(

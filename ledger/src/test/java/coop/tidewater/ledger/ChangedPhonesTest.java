@@ -30,7 +30,7 @@ class ChangedPhonesTest {
     private static final Operation.Transfer PAYMENT = new Operation.Transfer(1, 10);
     private static final PaymentRun WAGES = new PaymentRun("Wages", List.of(PAYMENT));
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(1));
     private final Ledger ledger = town.open();
 
     @Test
@@ -48,7 +48,7 @@ class ChangedPhonesTest {
         does(OWNER, NEW, vote(new Motion.Revoke(OLD.publicKey())));
         assertThat(collect()).contains(Verdict.PAYER_LOCKED);
 
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
 
         assertThat(collect()).contains(Verdict.DONE);
     }
@@ -60,7 +60,7 @@ class ChangedPhonesTest {
         does(OWNER, OLD, new Operation.RotateKey(NewKey.forRotation(OTHER, OWNER)));
         does(5, RECOVERY);
         does(6, RECOVERY);
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         assertThat(collect()).contains(Verdict.MANDATE_HELD);
 
         does(OWNER, NEW, grantOfRent(NEW));
@@ -87,7 +87,7 @@ class ChangedPhonesTest {
         does(OWNER, OLD, grantOfRent(OLD));
         does(OWNER, OLD, vote(Motion.HALT));
         does(OWNER, OLD, vote(new Motion.Revoke(OLD.publicKey())));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
 
         assertThat(collect()).contains(Verdict.MANDATE_HELD);
     }
@@ -99,7 +99,7 @@ class ChangedPhonesTest {
         does(OWNER, OLD, grantOfRent(OLD));
         does(5, vote(new Motion.Revoke(OLD.publicKey())));
         does(6, vote(new Motion.Revoke(OLD.publicKey())));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
 
         assertThat(collect()).contains(Verdict.MANDATE_HELD);
     }
@@ -135,9 +135,9 @@ class ChangedPhonesTest {
         does(6, RECOVERY);
         does(5, OTHER, RECOVERY);
 
-        town.pass(DELAY.toMillis() - 1);
+        town.run(ledger, DELAY.toMillis() - 1);
         assertThat(town.attempt(ledger, OWNER, NEW, PAYMENT)).isEmpty();
-        town.pass(1);
+        town.run(ledger, 1);
         does(OWNER, NEW, PAYMENT);
     }
 
@@ -147,14 +147,14 @@ class ChangedPhonesTest {
         does(5, new Operation.AddKey(NewKey.forRotation(OTHER, 5)));
         assertThat(town.attempt(ledger, 5, OTHER, RECOVERY)).contains(Verdict.NO_VOTE);
         does(5, RECOVERY);
-        town.pass(2 * DELAY.toMillis());
+        town.run(ledger, 2 * DELAY.toMillis());
         assertThat(town.attempt(ledger, OWNER, NEW, PAYMENT)).isEmpty();
 
         does(5, new Operation.Vote(5, Motion.HALT));
         does(6, RECOVERY);
         assertThat(town.attempt(ledger, 5, OTHER, vote(Motion.WITHDRAW))).contains(Verdict.NO_VOTE);
 
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         does(OWNER, NEW, PAYMENT);
     }
 
@@ -162,7 +162,7 @@ class ChangedPhonesTest {
     void anyOfATreasurysDevicesSendsWhatItsOfficersApprovedHoweverEachSpeltIt() {
         does(OWNER, OLD, new Operation.AddKey(NewKey.forRotation(NEW, OWNER)));
         appoint(Board.ofOfficers(trustees(5, 6, 7), 2));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         does(5, new Operation.RotateKey(NewKey.forRotation(OTHER, 5)));
         does(5, OTHER, approvalOf(new PaymentRun("WAGES", WAGES.rows())));
         does(6, approvalOf(WAGES));

@@ -44,7 +44,7 @@ class DeparturesTest {
     private static final SigningKey STOLEN = Town.key("stolen");
     private static final long DELAY_MILLIS = 1000L * Board.USUAL_DELAY_SECONDS;
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(1));
     private final MemoryStore store = town.founded.copy();
     private Ledger ledger = open();
     private final long newSteward = town.perform(
@@ -125,13 +125,13 @@ class DeparturesTest {
     void aThiefsWishWaitsForTheDelayAndGoesWithTheKey() {
         perform(MEMBER, new Operation.AddKey(NewKey.forRotation(STOLEN, MEMBER)));
         wish(STOLEN, MOVE);
-        town.pass(DELAY_MILLIS - 1);
+        town.run(ledger, DELAY_MILLIS - 1);
         assertThat(depart(newSteward, MOVE)).isEqualTo(NO_MANDATE);
 
-        town.pass(1);
+        town.run(ledger, 1);
         assertThat(member().accessAt(town.nowMillis()).departure()).isPresent();
         perform(MEMBER, new Operation.Vote(MEMBER, new Motion.Revoke(STOLEN.publicKey())));
-        for (int delays = 0; delays < 2; delays++, town.pass(DELAY_MILLIS)) {
+        for (int delays = 0; delays < 2; delays++, town.run(ledger, DELAY_MILLIS)) {
             assertThat(depart(newSteward, MOVE)).isEqualTo(NO_MANDATE);
         }
     }
@@ -145,7 +145,7 @@ class DeparturesTest {
                         new Motion.Appoint(Board.ofGuardians(AccessTest.trustees(5, 6), 2, Duration.ofDays(1)))));
         wish(PHONE, MOVE);
         perform(5, new Operation.Vote(MEMBER, Motion.HALT));
-        town.pass(DELAY_MILLIS);
+        town.run(ledger, DELAY_MILLIS);
 
         assertThat(depart(newSteward, MOVE)).isEqualTo(NO_MANDATE);
     }
@@ -157,7 +157,7 @@ class DeparturesTest {
         IntStream.range(0, Access.MAX_MANDATES)
                 .forEach(each ->
                         perform(MEMBER, grant(new Mandate.Monthly(PHONE.publicKey(), "Fee " + each, FRIEND, 1, 0))));
-        town.pass(DELAY_MILLIS);
+        town.run(ledger, DELAY_MILLIS);
 
         assertThat(perform(MEMBER, new Operation.Transfer(FRIEND, 1))).isEqualTo(DONE);
         assertThat(member().extended().orElseThrow().mandates()).hasSize(Access.MAX_MANDATES + 1);
@@ -169,7 +169,7 @@ class DeparturesTest {
         perform(5, new Operation.Vote(5, new Motion.Appoint(Board.ofOfficers(AccessTest.trustees(MEMBER, 6), 2))));
         perform(MEMBER, rent());
         perform(MEMBER, new Operation.ChangeClaim(MEMBER, ClaimChange.bill(FRIEND, "No. 7", 5, 0)));
-        town.pass(Duration.ofDays(40).toMillis());
+        town.run(ledger, Duration.ofDays(40).toMillis());
         wish(PHONE, CLOSE);
 
         assertThat(List.of(depart(Town.STEWARD, CLOSE), depart(MEMBER, CLOSE))).containsExactly(NO_MANDATE, DONE);

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 class ListsTest {
     private static final long MEMBER = 4;
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(1));
     private final Ledger ledger = town.open();
 
     /** Works every list out from the accounts alone. */
@@ -143,7 +143,7 @@ class ListsTest {
                         new Motion.Appoint(Board.ofGuardians(AccessTest.trustees(5, 6), 2, Duration.ofSeconds(9)))));
         assertThat(Town.list(ledger, Sorts.WARDS, 5)).isEqualTo(Map.of(MEMBER, Office.PROPOSED));
 
-        town.pass(Duration.ofDays(4).toMillis());
+        town.run(ledger, Duration.ofDays(4).toMillis());
         perform(MEMBER, new Operation.Transfer(1, 1));
 
         assertThat(Town.list(ledger, Sorts.WARDS, 6)).isEqualTo(Map.of(MEMBER, Office.GUARDIAN));

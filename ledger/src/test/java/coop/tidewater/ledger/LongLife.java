@@ -55,7 +55,15 @@ final class LongLife {
     private final Deque<Deed> waiting = new ArrayDeque<>();
 
     LongLife(int version, long seed) {
-        this(version == Version.SECOND ? Town.real(version) : Town.inVersion(version), seed);
+        this(townIn(version), seed);
+    }
+
+    /** Half of the leaps of a new town's clock let delays and polls end, and half are stalls. */
+    private static Town townIn(int version) {
+        if (version == Version.newest()) {
+            return new Town().withLongestGap(Duration.ofDays(10));
+        }
+        return version == Version.SECOND ? Town.real(version) : Town.inVersion(version);
     }
 
     LongLife(Town town, long seed) {

@@ -13,7 +13,6 @@ import static coop.tidewater.protocol.action.Verdict.UNFIT_POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
@@ -27,7 +26,6 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.PollKey;
@@ -59,7 +57,7 @@ class MembersVotesTest {
     private static final int AGAINST = 1;
     private static final Question ROOF = new Question("Roof?", List.of("Tiles", "Slate", "Tin"), 2);
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(10));
     private final Ledger ledger = town.open();
 
     @Test
@@ -76,97 +74,11 @@ class MembersVotesTest {
                 .containsExactly(DONE, ALREADY_VOTED, NOT_ON_ROLL, UNFIT_POLL, UNFIT_POLL, DONE);
         assertThat(perform(7, new Operation.CastBallot(SPACE, poll, draw(7), List.of(1))))
                 .isEqualTo(NO_SUCH_POLL);
-        town.pass(HOUR_MILLIS - 1);
+        town.run(ledger, HOUR_MILLIS - 1);
         assertThat(vote(5, poll, 2)).isEqualTo(DONE);
-        town.pass(1);
+        town.run(ledger, 1);
         assertThat(vote(6, poll, 1)).isEqualTo(Verdict.POLL_CLOSED);
         assertThat(poll(poll).count()).isEqualTo(new Poll.Count(3, List.of(1L, 0L, 2L), false));
-    }
-
-    @Test
-    void aBallotThatWasCarriedAfterTheCloseIsNotCountedByABlockThatLags() {
-        assertThat(verdictOnABallotAfterTheClose(0)).isEqualTo(Verdict.POLL_CLOSED);
-    }
-
-    @Test
-    void norIfItsCarriersClockStoodStill() {
-        Action ballot = ballotInANewPoll();
-        town.pass(HOUR_MILLIS - 20_000);
-
-        orderJudgedLater(ballot, 20_000);
-        town.pass(20_000);
-        town.order(ledger, ballot);
-
-        assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
-                .isEqualTo(Verdict.POLL_CLOSED);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "bug-core2-1: only its carrier's clock shows that it is late",
-            withExceptions = AssertionError.class)
-    void norIfItsCarrierLiesAndTheStallBeganJustBeforeTheClose() {
-        assertThat(verdictOnABallotAfterTheClose(5_000)).isEqualTo(Verdict.POLL_CLOSED);
-    }
-
-    @Test
-    void aFastClockHoldsBackOnlyItsOwnCopyOfABallot() {
-        Action ballot = ballotInANewPoll();
-
-        orderCarriedLater(ballot, HOUR_MILLIS);
-        assertThat(ledger.receipt(ballot.id())).isEmpty();
-        orderCarriedLater(ballot, HOUR_MILLIS - 1);
-
-        assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
-                .isEqualTo(DONE);
-    }
-
-    @Test
-    void lyingJudgesCanDelayABallotButNotMakeItLate() {
-        Action ballot = ballotInANewPoll();
-
-        orderJudgedLater(ballot, HOUR_MILLIS);
-        assertThat(ledger.receipt(ballot.id())).isEmpty();
-        town.pass(HOUR_MILLIS - 19_999);
-        orderJudgedLater(ballot, HOUR_MILLIS);
-
-        assertThat(ledger.receipt(ballot.id()).orElseThrow().outcome().verdict())
-                .isEqualTo(DONE);
-        Ledger follower = town.open();
-        ledger.blocks(1, 10, Long.MAX_VALUE).forEach(follower::replay);
-        assertThat(follower.applied()).as("a replay needs no judge").isEqualTo(ledger.applied());
-    }
-
-    /** After a forecast of the same events under another judge. */
-    private void orderJudgedLater(Action action, long millis) {
-        long round = ledger.applied().nextRound();
-        long nowMillis = town.nowMillis();
-        var events =
-                List.of(CheckedEvent.of(town.event(ledger.committee(), 0, round, action.toItem()), ledger.committee()));
-        ledger.prepare(0, round, nowMillis, nowMillis, events);
-        ledger.certify(Town.certified(
-                ledger.apply(0, round, nowMillis, nowMillis + millis, events).orElseThrow()));
-    }
-
-    private Verdict verdictOnABallotAfterTheClose(long backdatedMillis) {
-        Action ballot = ballotInANewPoll();
-        town.pass(HOUR_MILLIS - 5_000);
-        orderCarriedLater(ballot, 5_000 - backdatedMillis);
-        town.pass(5_000);
-        town.order(ledger, ballot);
-        return ledger.receipt(ballot.id()).orElseThrow().outcome().verdict();
-    }
-
-    private Action ballotInANewPoll() {
-        long roll = draw(3, 4);
-        return town.action(3, new Operation.CastBallot(SPACE, open(roll), roll, List.of(0)));
-    }
-
-    private void orderCarriedLater(Action action, long millis) {
-        town.pass(millis);
-        Event event = town.event(ledger.committee(), 0, ledger.applied().nextRound(), action.toItem());
-        town.pass(-millis);
-        ledger.certify(Town.certified(town.apply(ledger, List.of(CheckedEvent.of(event, ledger.committee())))));
     }
 
     @Test
@@ -202,7 +114,7 @@ class MembersVotesTest {
         makeTreasury();
         long lapsed = offer("lapsed", 1);
         long waiting = offer("waiting", 100);
-        town.pass(1_000);
+        town.run(ledger, 1_000);
         close(5);
 
         long roll = draw(4, 5, TREASURY, Town.operator(0), lapsed, waiting);
@@ -273,9 +185,9 @@ class MembersVotesTest {
         assertThat(List.of(poll(poll).voters(), poll(poll).count().ballots())).containsOnly((long) voters);
         assertThat(memoryOf(CHAIR) - before).isGreaterThan(20L * voters);
 
-        town.pass(poll(poll).keptUntilMillis() - town.nowMillis() - 1);
+        town.run(ledger, poll(poll).keptUntilMillis() - town.nowMillis() - 1);
         assertThat(List.of(clear(CHAIR, poll), clear(CHAIR, roll))).containsOnly(STILL_KEPT);
-        town.pass(1);
+        town.run(ledger, 1);
         assertThat(List.of(
                         clear(2, poll),
                         clear(CHAIR, poll),
@@ -305,7 +217,7 @@ class MembersVotesTest {
         long election = won(roll, slate(3, 4, 5, 6, 7, 8, 9, 10));
         perform(2, new Operation.Vote(TREASURY, Motion.HALT));
         assertThat(seat(election)).isEqualTo(NOT_ELECTED);
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
 
         assertThat(perform(3, new Operation.SeatBoard(SPACE, election, slate(3, 4))))
                 .isEqualTo(NO_SUCH_POLL);
@@ -345,7 +257,7 @@ class MembersVotesTest {
         long tied = call(roll, slate(3, 9));
         assertThat(List.of(vote(3, tied, FOR), vote(4, tied, FOR), vote(5, tied), vote(6, tied, AGAINST)))
                 .containsOnly(DONE);
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
 
         assertThat(List.of(seat(unattended), seat(tied))).containsOnly(NOT_ELECTED);
     }
@@ -359,12 +271,12 @@ class MembersVotesTest {
         long rival = create(1, new Operation.CallElection(SPACE, clique, slate(1, 2)));
         assertThat(List.of(vote(1, rival, FOR), vote(2, rival, FOR))).containsOnly(DONE);
         adopt(Optional.empty());
-        town.pass(1_000);
+        town.run(ledger, 1_000);
         assertThat(seat(rival)).isEqualTo(NOT_ELECTED);
-        town.pass(poll(members).seatingEndsMillis() - town.nowMillis() - 1);
+        town.run(ledger, poll(members).seatingEndsMillis() - town.nowMillis() - 1);
 
         assertThat(List.of(seat(rival), seat(members))).containsExactly(NOT_ELECTED, DONE);
-        town.pass(1);
+        town.run(ledger, 1);
         assertThat(List.of(
                         seat(rival),
                         perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))),
@@ -377,11 +289,11 @@ class MembersVotesTest {
         long roll = adoptBylaws();
         long spare = won(roll, slate(1, 2));
         long earlier = won(roll, slate(1, 2));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
         long members = won(roll, slate(5, 6));
         assertThat(seat(earlier)).isEqualTo(DONE);
         adopt(Optional.empty());
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
 
         assertThat(List.of(seat(members), seat(members), seat(earlier), seat(spare)))
                 .containsExactly(DONE, NOT_ELECTED, NOT_ELECTED, NOT_ELECTED);
@@ -399,7 +311,7 @@ class MembersVotesTest {
         assertThat(Town.list(ledger, Sorts.POLLS, SPACE).values())
                 .hasSizeGreaterThan(1)
                 .allMatch(poll -> poll.closesMillis() <= town.nowMillis() + 90 * 24 * HOUR_MILLIS);
-        town.pass(Poll.SEATING.toMillis());
+        town.run(ledger, Poll.SEATING.toMillis());
         assertThat(perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))))
                 .isEqualTo(DONE);
     }
@@ -425,7 +337,7 @@ class MembersVotesTest {
     @Test
     void aVictoryLapsesAndEndedBylawsGiveTheirMemoryBack() {
         long election = won(adoptBylaws(), slate(5, 6));
-        town.pass(HOUR_MILLIS + Poll.SEATING.toMillis());
+        town.run(ledger, HOUR_MILLIS + Poll.SEATING.toMillis());
         adopt(Optional.empty());
 
         assertThat(seat(election)).isEqualTo(NOT_ELECTED);
@@ -438,7 +350,7 @@ class MembersVotesTest {
     void endedBylawsGiveTheirMemoryBackOnceTheirElectionIsCleared() {
         long election = call(adoptBylaws(), slate(5, 6));
         adopt(Optional.empty());
-        town.pass(HOUR_MILLIS + Poll.SEATING.toMillis());
+        town.run(ledger, HOUR_MILLIS + Poll.SEATING.toMillis());
         clear(3, election);
 
         assertThat(memoryOf(TREASURY))
@@ -488,7 +400,7 @@ class MembersVotesTest {
     void aLosingBoardCannotEscapeByHandingOverToFriends() {
         long members = won(adoptBylaws(), slate(5, 6));
         handOver(slate(9, 10));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
 
         assertThat(seat(members)).isEqualTo(DONE);
     }
@@ -497,12 +409,12 @@ class MembersVotesTest {
     @ExpectedToFail(value = "bug-core3-2: a newer roll looks like a clique's", withExceptions = AssertionError.class)
     void anEarlierVictoryVoidsNoElectionUnderANewerRoll() {
         long earlier = won(adoptBylaws(), slate(1, 2, 8));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
         long newer = draw(3, 4, 5, 6, 7, 9);
         adopt(Optional.of(new Bylaws(SPACE, newer, 3, HOUR_MILLIS / 1000)));
         long members = won(newer, slate(5, 6));
         seat(earlier);
-        town.pass(Poll.SEATING.toMillis());
+        town.run(ledger, Poll.SEATING.toMillis());
 
         assertThat(seat(members)).isEqualTo(DONE);
     }
@@ -523,7 +435,7 @@ class MembersVotesTest {
     void aFormerBoardCannotTakeTheTreasuryBack() {
         long planted = won(adoptBylaws(), slate(1, 2));
         handOver(slate(9, 10));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
 
         assertThat(seat(planted)).isEqualTo(NOT_ELECTED);
     }
@@ -531,7 +443,7 @@ class MembersVotesTest {
     @Test
     void theOldBoardsKeyLeavesWithIt() {
         long election = won(adoptBylaws(), slate(5, 6));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
         seat(election);
 
         assertThat(Town.read(ledger, new Query.OfAccount(TREASURY))
@@ -543,7 +455,7 @@ class MembersVotesTest {
     @Test
     void onlyTheNewOfficersGiveItAnotherAndTheyCannotResignBefore() {
         long election = won(adoptBylaws(), slate(5, 6));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
         seat(election);
         var resignation = new Operation.Vote(TREASURY, new Motion.Appoint(Board.NONE));
         var offer = new Operation.OfferAccount(NewKey.forEnrolment(Town.key("ticket")), 60, OptionalLong.of(TREASURY));
@@ -571,13 +483,13 @@ class MembersVotesTest {
     @Test
     void theRoomForAnElectedBoardFollowsItsSizeAndComesBackWhole() {
         long election = won(adoptBylaws(), slate(1, 2, 3, 4, 5));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
         long before = memoryOf(TREASURY);
         seat(election);
         handOver(slate(1, 2, 3));
         assertThat(memoryOf(TREASURY)).isEqualTo(before);
 
-        town.pass(Poll.SEATING.toMillis());
+        town.run(ledger, Poll.SEATING.toMillis());
         adopt(Optional.empty());
         assertThat(memoryOf(TREASURY))
                 .isEqualTo(Prices.of(ledger.account(TREASURY).orElseThrow().accessAt(0)));
@@ -586,7 +498,7 @@ class MembersVotesTest {
     @Test
     void alsoIfAnotherBoardHasComeByTheClock() {
         long election = won(adoptBylaws(), slate(1, 2));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
         seat(election);
         giveKeyBack(1, 2);
         adopt(Optional.empty());
@@ -596,7 +508,7 @@ class MembersVotesTest {
                                 perform(officer, new Operation.Vote(TREASURY, new Motion.Appoint(guardians)))))
                 .containsOnly(DONE);
         makeTreasury();
-        town.pass(Poll.SEATING.toMillis());
+        town.run(ledger, Poll.SEATING.toMillis());
 
         assertThat(perform(1, new Operation.AdoptBylaws(TREASURY, Optional.empty())))
                 .isEqualTo(DONE);
@@ -608,7 +520,7 @@ class MembersVotesTest {
     @Test
     void seatingTakesNoMoreMemoryThanTheBylawsHold() {
         long election = won(adoptBylaws(), slate(3, 4, 5, 6, 7));
-        town.pass(HOUR_MILLIS);
+        town.run(ledger, HOUR_MILLIS);
         long before = memoryOf(TREASURY);
         seat(election);
 
@@ -745,7 +657,7 @@ class MembersVotesTest {
 
     /** After a second, which has touches enough. */
     private void applyAll(Stream<Action> actions) {
-        town.pass(1_000);
+        town.run(ledger, 1_000);
         ledger.certify(Town.certified(town.applyUnchecked(ledger, actions.toList())));
     }
 

@@ -19,6 +19,7 @@ import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.RunningTime;
 import coop.tidewater.protocol.state.Salt;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
@@ -62,6 +63,7 @@ final class NaiveState implements Records {
     final Map<Hash, byte[]> treePages = new HashMap<>();
 
     private Governance governance;
+    private RunningTime runningTime;
     private long position;
     private Action lastAction;
 
@@ -85,6 +87,7 @@ final class NaiveState implements Records {
         copy(ledger, StateTable.PERIODS, periodList);
         copy(ledger, StateTable.SEALING, sealingList);
         governance = Town.read(ledger, new Query.OfGovernance()).orElseThrow();
+        runningTime = ledger.books().state().certifiedSummary().runningTime();
     }
 
     /** Pages cannot be asked for by their own numbers, so this asks about every action number up to each account's next. */
@@ -156,7 +159,9 @@ final class NaiveState implements Records {
     Hash root() {
         return new StateSummary(
                         List.of(
-                                extent(accountList),
+                                extent(accountList.stream()
+                                        .map(runningTime::toStore)
+                                        .toList()),
                                 extent(spaceList),
                                 extent(postList),
                                 extent(List.of(governance)),
@@ -166,8 +171,21 @@ final class NaiveState implements Records {
                                 extent(erasureList),
                                 extent(periodList),
                                 extent(sealingList)),
-                        governance.archives().released().volumes())
+                        governance.archives().released().volumes(),
+                        runningTime.stalledMillis())
                 .root();
+    }
+
+    @Override
+    public RunningTime runningTime() {
+        return runningTime;
+    }
+
+    /** It has its accounts in block time, and so must change each. */
+    @Override
+    public void addStall(long millis) {
+        runningTime = new RunningTime(runningTime.stalledMillis() + millis);
+        accountList.replaceAll(account -> account.putOff(millis));
     }
 
     private static byte[] leafOf(Account account) {

@@ -26,7 +26,7 @@ class ObjectionsTest {
     private static final Duration DELAY = Duration.ofDays(3);
     private static final Operation HALT = new Operation.Vote(OWNER, Motion.HALT);
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(DELAY);
     private final Ledger ledger = town.open();
 
     @Test
@@ -91,7 +91,7 @@ class ObjectionsTest {
 
     @Test
     void inADemoOrUnderVersion2ALeapOfTheClocksEndsADelay() {
-        assertThat(List.of(town, Town.real(Version.SECOND)))
+        assertThat(List.of(Town.inVersion(Version.THIRD), Town.real(Version.SECOND)))
                 .noneMatch(each -> isStillTheOwners(each, stalledDuringATheft(each, DELAY.toMillis())));
     }
 

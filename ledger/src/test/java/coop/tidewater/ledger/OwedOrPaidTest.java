@@ -61,7 +61,7 @@ class OwedOrPaidTest {
     private static final Duration DELAY = Duration.ofDays(3);
     private static final SigningKey FRESH = Town.key("fresh");
 
-    private Town town = new Town();
+    private Town town = new Town().withLongestGap(DELAY);
     private Ledger ledger = town.open();
 
     @Test

@@ -47,7 +47,7 @@ class RandomPollsAndRecordsTest {
     private static final int ACTORS = 3;
     private static final List<String> KEYS = List.of("/", "a", "a/", "a/1", "a/2", "\0", "é".repeat(50));
 
-    private final Town town = new Town(0);
+    private final Town town = new Town(0).withLongestGap(Poll.KEPT);
     private final Ledger ledger = town.open();
     private final Set<List<Object>> seen = new HashSet<>();
     private Random random;
@@ -101,7 +101,7 @@ class RandomPollsAndRecordsTest {
     }
 
     private void clearAll() {
-        town.pass(2 * Poll.KEPT.toMillis());
+        town.run(ledger, 2 * Poll.KEPT.toMillis());
         for (Operation vote : List.of(
                 new Operation.Vote(TREASURY, Motion.WITHDRAW),
                 new Operation.AdoptBylaws(TREASURY, Optional.empty()),

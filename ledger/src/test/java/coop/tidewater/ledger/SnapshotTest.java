@@ -94,6 +94,20 @@ class SnapshotTest {
         }
     }
 
+    @Test
+    void theStallsComeWithIt() {
+        advance(donor, history.blocks());
+        history.town.pass(60_000);
+        for (int block = 0; block < 2 * OFTEN.blocksPerCheckpoint(); block++) {
+            history.town.order(donor);
+        }
+        var store = new MemoryStore();
+        restoreHotState(open(store));
+
+        assertThat(open(store).books().state().certifiedSummary().stalledMillis())
+                .isEqualTo(60_000);
+    }
+
     /** The blocks come in any order, and power is lost at any moment. Its own blocks since its last checkpoint are not asked for. */
     @Test
     void itFetchesTheBlocksThatItSkippedAndThenHasEveryReceipt() {

@@ -12,6 +12,7 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
@@ -53,6 +54,7 @@ import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -66,6 +68,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A small network's founding, and the means to make its actions, events and certificates. */
 final class Town {
@@ -112,23 +115,41 @@ final class Town {
 
     /** @param past gives each member's record, by its number, what it is founded with */
     static Town inVersion(int version, BiFunction<Long, Account, Account> past) {
-        return named(Genesis.DEMO_NAME, version, past);
+        return named(version < Version.newest() ? "Demo" : "town", version, past);
     }
 
-    /** Unlike the others it is no demo, so time that passes without blocks is a stall. */
+    /** Even in an earlier version it is not as `commons up` founds one, so time that passes without blocks is a stall. */
     static Town real(int version) {
         return named("town", version, (_, member) -> member);
     }
 
     private static Town named(String name, int version, BiFunction<Long, Account, Account> past) {
-        return new Town(founded -> found(
-                Founding.inStore(founded, FOUNDED_MILLIS),
-                name,
-                4,
-                Genesis.Discipline.STANDARD,
-                OLD_POSTS,
-                version,
-                past));
+        return new Town(founded -> {
+            Founding founding = Founding.inStore(founded, FOUNDED_MILLIS);
+            if (name.equals("Demo")) {
+                founding.setLongestGap(Genesis.NO_LONGEST_GAP);
+            }
+            return found(founding, name, 4, Genesis.Discipline.STANDARD, OLD_POSTS, version, past);
+        });
+    }
+
+    /** The same founding, for tests that {@linkplain #run run} for days or years. Three days take 13,000 blocks otherwise. */
+    Town withLongestGap(Duration gap) {
+        return new Town(store -> {
+            var other = new Genesis(
+                    genesis.name(),
+                    genesis.roster(),
+                    FOUNDED_MILLIS,
+                    genesis.discipline(),
+                    genesis.stateRoot(),
+                    genesis.unit(),
+                    gap.toMillis());
+            long posts = Checkpoint.read(founded, genesis).postCount();
+            Stream.of(Table.values()).forEach(table -> founded.scan(table, run -> store.write(List.of(run))));
+            store.write(List.of(Checkpoint.founding(other, posts).toRun()));
+            store.sync();
+            return other;
+        });
     }
 
     private Town(Function<MemoryStore, Genesis> founder) {
@@ -144,7 +165,7 @@ final class Town {
     }
 
     static Genesis found(Founding founding, int seats, Genesis.Discipline discipline, int oldPosts) {
-        return found(founding, Genesis.DEMO_NAME, seats, discipline, oldPosts, Version.newest(), (_, member) -> member);
+        return found(founding, "town", seats, discipline, oldPosts, Version.newest(), (_, member) -> member);
     }
 
     private static Genesis found(
@@ -251,8 +272,19 @@ final class Town {
         return Ledger.open(genesis, founded.copy());
     }
 
+    /** Without any block. If that is longer than the genesis allows it is a stall, in which no poll or delay runs. */
     void pass(long millis) {
         timeMillis += millis;
+    }
+
+    /** With as many empty blocks as it takes not to stall. */
+    void run(Ledger ledger, long millis) {
+        long untilMillis = timeMillis + millis;
+        while (untilMillis - ledger.applied().timeMillis() > genesis.longestGapMillis()) {
+            timeMillis = Math.max(timeMillis, ledger.applied().timeMillis() + genesis.longestGapMillis());
+            ledger.certify(certified(apply(ledger, List.of())));
+        }
+        timeMillis = untilMillis;
     }
 
     long nowMillis() {

@@ -34,7 +34,7 @@ class TrusteesKeysTest {
     private static final Motion REMOVAL = new Motion.Revoke(Town.keyOf(5).publicKey());
     private static final Operation RECOVERY = new Operation.Recover(WARD, NewKey.forRotation(NEW_PHONE, WARD));
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(1));
     private final Ledger ledger = town.open();
 
     @Test
@@ -44,7 +44,7 @@ class TrusteesKeysTest {
         // A thief votes with officer 5's key, which 5 then replaces.
         perform(5, takeover);
         changeKey(5);
-        town.pass(Duration.ofDays(365).toMillis());
+        town.run(ledger, Duration.ofDays(365).toMillis());
 
         perform(6, takeover);
 
@@ -62,7 +62,7 @@ class TrusteesKeysTest {
 
         assertThat(perform(5, STOLEN, takeover)).contains(Verdict.NO_VOTE);
         perform(6, takeover);
-        town.pass(Duration.ofDays(365).toMillis());
+        town.run(ledger, Duration.ofDays(365).toMillis());
 
         assertThat(account().accessAt(town.nowMillis()).board().trustees()).isEqualTo(trustees(5, 6, 7));
     }
@@ -88,11 +88,11 @@ class TrusteesKeysTest {
     void norByMovingToRemoveTheKeyThatHasItIfTheOwnerObjects() {
         nameAnOfficerWithAStolenKeyAndANewPhone();
         perform(5, STOLEN, new Operation.Vote(5, REMOVAL));
-        town.pass(DELAY.toMillis() - 10_000);
+        town.run(ledger, DELAY.toMillis() - 10_000);
         assertThat(hasTheVote(STOLEN)).isFalse();
 
         perform(5, new Operation.Vote(5, Motion.HALT));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
 
         assertThat(hasTheVote(STOLEN)).isFalse();
     }
@@ -104,7 +104,7 @@ class TrusteesKeysTest {
         perform(5, STOLEN, new Operation.Vote(5, REMOVAL));
         assertThat(hasTheVote(NEW_PHONE)).isFalse();
 
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
 
         assertThat(hasTheVote(STOLEN)).isFalse();
         assertThat(hasTheVote(NEW_PHONE)).isTrue();
@@ -114,11 +114,11 @@ class TrusteesKeysTest {
     void aKeyThatTakesOverThatMotionWaitsAWholeDelay() {
         nameAnOfficerWithAStolenKeyAndANewPhone();
         perform(5, NEW_PHONE, new Operation.Vote(5, REMOVAL));
-        town.pass(DELAY.toMillis() - 10_000);
+        town.run(ledger, DELAY.toMillis() - 10_000);
         perform(5, STOLEN, new Operation.Vote(5, REMOVAL));
         perform(5, NEW_PHONE, new Operation.Vote(5, REMOVAL));
 
-        town.pass(DELAY.toMillis() - 10_000);
+        town.run(ledger, DELAY.toMillis() - 10_000);
 
         assertThat(keysOf(5)).startsWith(Town.keyOf(5).publicKey());
     }
@@ -152,7 +152,7 @@ class TrusteesKeysTest {
         perform(WARD, removal);
         perform(6, removal);
         perform(5, NEW_PHONE, removal);
-        town.pass(Duration.ofDays(365).toMillis());
+        town.run(ledger, Duration.ofDays(365).toMillis());
 
         assertThat(perform(WARD, new Operation.Transfer(1, 1)))
                 .as("the owner's payment")
@@ -167,7 +167,7 @@ class TrusteesKeysTest {
         // The officer loses the phone, and their guardians give them their account back.
         perform(8, new Operation.Recover(5, NewKey.forRotation(NEW_PHONE, 5)));
         perform(9, new Operation.Recover(5, NewKey.forRotation(NEW_PHONE, 5)));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         assertThat(perform(5, NEW_PHONE, new Operation.Transfer(1, 1))).contains(Verdict.DONE);
 
         // Everybody who has anything to do with the treasury agrees to dissolve its board.
@@ -175,7 +175,7 @@ class TrusteesKeysTest {
         perform(5, NEW_PHONE, dissolve);
         perform(6, dissolve);
         perform(WARD, dissolve);
-        town.pass(Duration.ofDays(365).toMillis());
+        town.run(ledger, Duration.ofDays(365).toMillis());
 
         assertThat(perform(WARD, new Operation.Transfer(1, 1)))
                 .as("the treasury's payment")
@@ -222,7 +222,7 @@ class TrusteesKeysTest {
         assertThat(perform(5, NEW_PHONE, new Operation.Vote(WARD, Motion.WITHDRAW)))
                 .contains(Verdict.DONE);
 
-        town.pass(2 * DELAY.toMillis());
+        town.run(ledger, 2 * DELAY.toMillis());
         assertThat(account().accessAt(town.nowMillis()).keys())
                 .containsExactly(Town.keyOf(WARD).publicKey());
     }
@@ -236,7 +236,7 @@ class TrusteesKeysTest {
 
         changeKey(5);
 
-        town.pass(2 * DELAY.toMillis());
+        town.run(ledger, 2 * DELAY.toMillis());
         assertThat(account().accessAt(town.nowMillis()).keys())
                 .containsExactly(Town.keyOf(WARD).publicKey());
     }
@@ -249,13 +249,13 @@ class TrusteesKeysTest {
         var theft = new Operation.Recover(WARD, NewKey.forRotation(Town.key("the thief's"), WARD));
         perform(5, theft);
         perform(6, theft);
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
 
         perform(8, new Operation.Recover(5, NewKey.forRotation(NEW_PHONE, 5)));
         perform(9, new Operation.Recover(5, NewKey.forRotation(NEW_PHONE, 5)));
         assertThat(perform(6, theft)).contains(Verdict.DONE);
 
-        town.pass(2 * DELAY.toMillis());
+        town.run(ledger, 2 * DELAY.toMillis());
         Access access = account().accessAt(town.nowMillis());
         assertThat(access.keys()).containsExactly(Town.keyOf(WARD).publicKey());
         assertThat(access.isLocked()).isTrue();
@@ -267,11 +267,11 @@ class TrusteesKeysTest {
         SigningKey found = Town.key("the owner's next");
         LongStream.of(5, 6, 7)
                 .forEach(each -> perform(each, new Operation.Recover(WARD, NewKey.forRotation(found, WARD))));
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
 
         changeKey(5);
 
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
         assertThat(account().accessAt(town.nowMillis()).keys()).containsExactly(found.publicKey());
     }
 
@@ -305,7 +305,7 @@ class TrusteesKeysTest {
         assertThat(perform(5, new Operation.Vote(ward, Motion.HALT))).contains(Verdict.DONE);
 
         perform(6, new Operation.Vote(ward - 1, dismissal));
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         assertThat(perform(5, new Operation.Vote(ward, dismissal))).contains(Verdict.DONE);
     }
 
@@ -318,7 +318,7 @@ class TrusteesKeysTest {
 
         perform(WARD, others);
         perform(5, NEW_PHONE, others);
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
 
         assertThat(perform(WARD, new Operation.Transfer(1, 1))).contains(Verdict.DONE);
     }
@@ -329,9 +329,9 @@ class TrusteesKeysTest {
 
         interrupt();
 
-        town.pass(DELAY.toMillis() - 1_000);
+        town.run(ledger, DELAY.toMillis() - 1_000);
         assertThat(keysOf(WARD)).containsExactly(Town.keyOf(WARD).publicKey());
-        town.pass(1_000);
+        town.run(ledger, 1_000);
         assertThat(keysOf(WARD)).containsExactly(NEW_PHONE.publicKey());
     }
 
@@ -341,7 +341,7 @@ class TrusteesKeysTest {
 
         for (int round = 0; round < 10; round++) {
             interrupt();
-            town.pass(DELAY.toMillis() / 2);
+            town.run(ledger, DELAY.toMillis() / 2);
         }
 
         assertThat(keysOf(WARD)).containsExactly(NEW_PHONE.publicKey());
@@ -350,14 +350,14 @@ class TrusteesKeysTest {
     @Test
     void itIsPutOffByJustTheTimeForWhichTheNamedKeyCouldNotSpend() {
         beginARecoveryThatAThiefCanInterrupt();
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
 
         // By way of a halt, which starts a whole delay. And the thief has the lost phone too.
         perform(5, STOLEN, new Operation.Vote(5, REMOVAL));
         assertThat(perform(WARD, new Operation.Vote(WARD, Motion.HALT))).contains(Verdict.DONE);
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
         perform(5, STOLEN, new Operation.Vote(5, Motion.HALT));
-        town.pass(DELAY.toMillis() / 4);
+        town.run(ledger, DELAY.toMillis() / 4);
         interrupt();
 
         takesEffectIn(DELAY.dividedBy(2));
@@ -369,7 +369,7 @@ class TrusteesKeysTest {
         beginARecoveryThatAThiefCanInterrupt();
         SigningKey third = Town.key("a guardian's third");
         perform(5, new Operation.AddKey(NewKey.forRotation(third, 5)));
-        town.pass(DELAY.toMillis() - 60_000);
+        town.run(ledger, DELAY.toMillis() - 60_000);
         perform(5, third, new Operation.Vote(5, REMOVAL));
 
         perform(5, STOLEN, new Operation.Vote(5, Motion.HALT));
@@ -385,7 +385,7 @@ class TrusteesKeysTest {
     @Test
     void aDelayThatWouldHaveEndedDuringItsPauseStartsAnew() {
         beginARecoveryThatAThiefCanInterrupt();
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
         perform(5, STOLEN, new Operation.Vote(5, REMOVAL));
         perform(6, new Operation.Vote(WARD, Motion.WITHDRAW));
         perform(6, RECOVERY);
@@ -400,7 +400,7 @@ class TrusteesKeysTest {
         appoint(Board.ofGuardians(trustees(5, 6, 7), 2, DELAY));
         perform(5, RECOVERY);
         perform(6, RECOVERY);
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
         changeKey(5);
 
         perform(7, RECOVERY);
@@ -414,7 +414,7 @@ class TrusteesKeysTest {
         perform(5, new Operation.AddKey(NewKey.forRotation(STOLEN, 5)));
         var other = new Operation.Recover(WARD, NewKey.forRotation(Town.key("the owner's next"), WARD));
         LongStream.of(7, 8, 9).forEach(each -> perform(each, other));
-        town.pass(DELAY.toMillis() - 60_000);
+        town.run(ledger, DELAY.toMillis() - 60_000);
         LongStream.of(5, 6).forEach(each -> perform(each, RECOVERY));
         LongStream.of(7, 8, 9).forEach(this::changeKey);
 
@@ -429,10 +429,10 @@ class TrusteesKeysTest {
         perform(5, new Operation.Vote(5, new Motion.Appoint(Board.ofGuardians(trustees(8, 9), 2, DELAY.dividedBy(2)))));
         perform(5, RECOVERY);
         perform(6, RECOVERY);
-        town.pass(DELAY.toMillis() - 60_000);
+        town.run(ledger, DELAY.toMillis() - 60_000);
         LongStream.of(8, 9).forEach(each -> perform(each, new Operation.Recover(5, NewKey.forRotation(STOLEN, 5))));
         perform(7, RECOVERY);
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
 
         perform(6, new Operation.Vote(6, Motion.HALT));
         perform(6, new Operation.Vote(6, Motion.WITHDRAW));
@@ -449,7 +449,7 @@ class TrusteesKeysTest {
 
         for (int round = 0; round < 10; round++) {
             interrupt();
-            town.pass(DELAY.toMillis() / 2);
+            town.run(ledger, DELAY.toMillis() / 2);
         }
 
         assertThat(keysOf(WARD)).containsExactly(NEW_PHONE.publicKey());
@@ -462,19 +462,19 @@ class TrusteesKeysTest {
         var board = Board.ofGuardians(trustees(8, 9), 2, DELAY);
         LongStream.of(7, 5, 6).forEach(each -> perform(each, new Operation.Vote(WARD, new Motion.Appoint(board))));
         changeKey(7);
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
 
         perform(5, STOLEN, new Operation.Vote(5, REMOVAL));
         Access stopped = account().accessAt(town.nowMillis());
         assertThat(stopped.isLocked()).isTrue();
         assertThat(stopped.votes()).hasSize(2);
         assertThat(account().usage().of(Quota.MEMORY)).isEqualTo(Prices.of(stopped));
-        town.pass(DELAY.toMillis() / 4);
+        town.run(ledger, DELAY.toMillis() / 4);
         perform(5, STOLEN, new Operation.Vote(5, Motion.WITHDRAW));
 
-        town.pass(DELAY.toMillis() / 2 - 10_000);
+        town.run(ledger, DELAY.toMillis() / 2 - 10_000);
         assertThat(account().accessAt(town.nowMillis()).board()).isNotEqualTo(board);
-        town.pass(10_000);
+        town.run(ledger, 10_000);
         assertThat(account().accessAt(town.nowMillis()).board()).isEqualTo(board);
     }
 
@@ -484,7 +484,7 @@ class TrusteesKeysTest {
         appoint(Board.ofGuardians(trustees(5, 6, 7), 2, DELAY));
         perform(5, new Operation.AddKey(NewKey.forRotation(STOLEN, 5)));
         LongStream.of(5, 7).forEach(each -> perform(each, RECOVERY));
-        town.pass(DELAY.toMillis() - 60_000);
+        town.run(ledger, DELAY.toMillis() - 60_000);
         changeKey(7);
         perform(6, RECOVERY);
 
@@ -494,9 +494,9 @@ class TrusteesKeysTest {
     }
 
     private void takesEffectIn(Duration time) {
-        town.pass(time.toMillis() - 10_000);
+        town.run(ledger, time.toMillis() - 10_000);
         assertThat(keysOf(WARD)).containsExactly(Town.keyOf(WARD).publicKey());
-        town.pass(10_000);
+        town.run(ledger, 10_000);
         assertThat(keysOf(WARD)).containsExactly(NEW_PHONE.publicKey());
     }
 
@@ -505,9 +505,9 @@ class TrusteesKeysTest {
         beginARecoveryThatAThiefCanInterrupt();
         perform(5, new Operation.Vote(5, Motion.HALT));
 
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
         interrupt();
-        town.pass(DELAY.toMillis() / 2);
+        town.run(ledger, DELAY.toMillis() / 2);
 
         assertThat(keysOf(WARD)).containsExactly(NEW_PHONE.publicKey());
     }
@@ -523,7 +523,7 @@ class TrusteesKeysTest {
 
         perform(5, new Operation.Vote(5, Motion.HALT));
 
-        town.pass(DELAY.toMillis());
+        town.run(ledger, DELAY.toMillis());
         assertThat(keysOf(WARD)).containsExactly(NEW_PHONE.publicKey());
         assertThat(keysOf(9)).containsExactly(Town.keyOf(9).publicKey());
     }

@@ -111,7 +111,7 @@ class WhoMayActTest {
     private static final SigningKey TABLET = Town.key("tablet");
     private static final Duration DELAY = Duration.ofDays(3);
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(1));
     private final MemoryStore store = town.founded.copy();
     private final Ledger ledger = open(store);
     private long actor = Town.STEWARD;
@@ -172,7 +172,7 @@ class WhoMayActTest {
             }
             case REMOVED_KEY -> {
                 enter(Column.LEAVING_KEY);
-                town.pass(DELAY.toMillis());
+                town.run(ledger, DELAY.toMillis());
             }
             case CLOSED -> {
                 var wish = new Mandate.Departure(key.publicKey(), OptionalInt.empty());
@@ -185,7 +185,7 @@ class WhoMayActTest {
                     does(trustee, officers(TREASURY, 5, 6));
                     does(trustee, guardians(WARD, 5, 6));
                 }
-                town.pass(DELAY.toMillis());
+                town.run(ledger, DELAY.toMillis());
                 OptionalInt coop = OptionalInt.of(Town.COOP);
                 does(actor, new Operation.Vote(actor, new Motion.Grant(new Mandate.Departure(key.publicKey(), coop))));
                 does(actor, new Depart(actor, coop)); // A move ends a stewardship.

@@ -15,13 +15,17 @@ import java.util.Optional;
 public final class Genesis {
     public static final int MAX_NAME_BYTES = 100;
 
-    /** Of a network that is only for trying things, whose clocks may be set ahead to let time pass. */
-    public static final String DEMO_NAME = "Demo";
+    /** Far more than a round takes on a bad day, and little enough that no voter is shut out for long. */
+    public static final long STANDARD_LONGEST_GAP_MILLIS = 20_000;
+
+    /** For a network that is only for trying things, whose clocks may be set ahead to let time pass. */
+    public static final long NO_LONGEST_GAP = Long.MAX_VALUE;
 
     private static final String DOMAIN = "commons/genesis/1";
 
     private static final int SUSPENDS = 1;
     private static final int NAMES_A_UNIT = 2;
+    private static final int NAMES_A_GAP = 4;
 
     /**
      * When nodes that are proved to have lied leave the roster. They leave in batches, because each batch ends an epoch.
@@ -41,6 +45,7 @@ public final class Genesis {
     private final Discipline discipline;
     private final Hash stateRoot;
     private final Unit unit;
+    private final long longestGapMillis;
     private final Hash hash;
 
     public Genesis(String name, Roster roster, long timeMillis, Discipline discipline, Hash stateRoot) {
@@ -48,6 +53,20 @@ public final class Genesis {
     }
 
     public Genesis(String name, Roster roster, long timeMillis, Discipline discipline, Hash stateRoot, Unit unit) {
+        this(name, roster, timeMillis, discipline, stateRoot, unit, STANDARD_LONGEST_GAP_MILLIS);
+    }
+
+    public Genesis(
+            String name,
+            Roster roster,
+            long timeMillis,
+            Discipline discipline,
+            Hash stateRoot,
+            Unit unit,
+            long longestGapMillis) {
+        require(
+                roster.version() > Version.THIRD || longestGapMillis == unwrittenGapOf(name),
+                "before version 4 the name Demo is for 'commons up', whose delays run on in a stall; choose another");
         require(roster.version() > Version.FIRST || unit.equals(Unit.CREDITS), "version 1 has only whole credits");
         require(name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES, "a network's name is too long");
         require(roster.epoch() == 0, "the first roster is not that of epoch 0");
@@ -57,6 +76,7 @@ public final class Genesis {
         this.discipline = discipline;
         this.stateRoot = stateRoot;
         this.unit = unit;
+        this.longestGapMillis = longestGapMillis;
         var out = new Encoder().text(DOMAIN);
         encode(out);
         this.hash = Hash.of(out);
@@ -71,8 +91,14 @@ public final class Genesis {
         return name;
     }
 
-    public boolean isDemo() {
-        return name.equals(DEMO_NAME);
+    /** A longer gap between two blocks is a stall, in which no poll or delay runs. */
+    public long longestGapMillis() {
+        return longestGapMillis;
+    }
+
+    /** What an encoding without the field means. None had it before version 4, when only 'commons up' used that name. */
+    private static long unwrittenGapOf(String name) {
+        return name.equals("Demo") ? NO_LONGEST_GAP : STANDARD_LONGEST_GAP_MILLIS;
     }
 
     public Roster roster() {
@@ -126,7 +152,7 @@ public final class Genesis {
         String name = in.text(MAX_NAME_BYTES);
         Roster roster = Roster.decode(in);
         long timeMillis = in.varint();
-        int flags = in.varint(SUSPENDS | NAMES_A_UNIT);
+        int flags = in.varint(SUSPENDS | NAMES_A_UNIT | NAMES_A_GAP);
         var discipline = new Discipline((flags & SUSPENDS) != 0, in.varint(), in.varint());
         var genesis = new Genesis(
                 name,
@@ -134,13 +160,16 @@ public final class Genesis {
                 timeMillis,
                 discipline,
                 Hash.decode(in),
-                (flags & NAMES_A_UNIT) != 0 ? Unit.decode(in) : Unit.CREDITS);
-        require(flags == genesis.flags(), "whole credits are not named");
+                (flags & NAMES_A_UNIT) != 0 ? Unit.decode(in) : Unit.CREDITS,
+                (flags & NAMES_A_GAP) != 0 ? in.varint() : unwrittenGapOf(name));
+        require(flags == genesis.flags(), "a genesis spells out what goes without saying");
         return genesis;
     }
 
     private int flags() {
-        return (discipline.suspends() ? SUSPENDS : 0) | (unit.equals(Unit.CREDITS) ? 0 : NAMES_A_UNIT);
+        return (discipline.suspends() ? SUSPENDS : 0)
+                | (unit.equals(Unit.CREDITS) ? 0 : NAMES_A_UNIT)
+                | (longestGapMillis == unwrittenGapOf(name) ? 0 : NAMES_A_GAP);
     }
 
     public void encode(Encoder out) {
@@ -150,6 +179,9 @@ public final class Genesis {
         stateRoot.encode(out);
         if (!unit.equals(Unit.CREDITS)) {
             unit.encode(out);
+        }
+        if ((flags() & NAMES_A_GAP) != 0) {
+            out.varint(longestGapMillis);
         }
     }
 

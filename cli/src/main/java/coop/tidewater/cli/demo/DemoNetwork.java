@@ -146,7 +146,9 @@ public final class DemoNetwork {
                         Archives.NONE.requiring(1).with(new Archives.Archive(account, "http://" + archive.get())));
             }
             crowd.accept(founding);
-            return founding.finish(Genesis.DEMO_NAME, roster, Genesis.Discipline.STANDARD);
+            // --days-ahead makes the same blocks as a stall, and must let polls and delays end.
+            founding.setLongestGap(Genesis.NO_LONGEST_GAP);
+            return founding.finish("Demo", roster, Genesis.Discipline.STANDARD);
         }
     }
 

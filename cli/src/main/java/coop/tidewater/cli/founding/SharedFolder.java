@@ -73,9 +73,6 @@ public record SharedFolder(Path path) {
         Unit unit = unitIn(settings);
         settings.rejectUnread();
         require(
-                version < Version.THIRD || !name.equals(Genesis.DEMO_NAME),
-                "the name Demo is for 'commons up', whose delays run on in a stall; choose another");
-        require(
                 version >= Version.oldest() && version <= Version.newest(),
                 "this release does not speak version " + version);
 

@@ -91,7 +91,8 @@ public final class PollWords {
         if (poll.isOpenAt(timeMillis)) {
             return "Open until " + Words.time(poll.closesMillis()) + ", so the tally is NOT final.";
         }
-        return "Closed at " + Words.time(poll.closesMillis())
+        return "Closed " + (poll.closesMillis() == poll.announcedMillis() ? "at " : "no earlier than ")
+                + Words.time(poll.announcedMillis())
                 + (poll.hasQuorum() ? ", with its quorum." : ", WITHOUT its quorum.")
                 + (poll.election().isEmpty()
                         ? ""

@@ -8,7 +8,6 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.quotas.Charge;
 import coop.tidewater.ledger.rules.quotas.QuotaCheck;
-import coop.tidewater.ledger.rules.spaces.LateBallots;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.history.Periods;
@@ -17,7 +16,6 @@ import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.NumberedAccount;
 import coop.tidewater.protocol.state.StateTable;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -66,26 +64,11 @@ final class LiveRulebook implements Rulebook {
     @Override
     public RoundTouches ration(List<CheckedEvent> events, long judgeMillis, Records records, BlockContext block) {
         var touches = new Touches(records.accounts()::get, records.spaces()::get, block.timeMillis());
-        var rationed = RoundTouches.of(
+        return RoundTouches.of(
                 events,
                 touches,
                 block.height(),
                 block.timeMillis() - block.last().timeMillis());
-        deferLateBallots(events, new LateBallots(records, block.timeMillis(), judgeMillis), rationed.deferred());
-        return rationed;
-    }
-
-    /** It reads only the polls of ballots that the ration allows. */
-    private static void deferLateBallots(List<CheckedEvent> events, LateBallots late, BitSet deferred) {
-        int place = 0;
-        for (CheckedEvent event : events) {
-            for (Action action : event.actions()) {
-                if (!deferred.get(place) && late.mustWait(action, event.timeMillis())) {
-                    deferred.set(place);
-                }
-                place++;
-            }
-        }
     }
 
     @Override

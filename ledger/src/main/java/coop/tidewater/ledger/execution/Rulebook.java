@@ -30,7 +30,11 @@ public interface Rulebook {
     /** Empty if the signer has no account. */
     Optional<QuotaCheck> quotas(Action action, CertifiedRecords records);
 
-    /** Which of a round's actions its block tries. It changes nothing. */
+    /**
+     * Which of a round's actions its block tries. It changes nothing.
+     *
+     * @param judgeMillis the clock of the round's judge, which only version 3 reads
+     */
     RoundTouches ration(List<CheckedEvent> events, long judgeMillis, Records records, BlockContext block);
 
     BlockRules open(Records records, BlockContext block);

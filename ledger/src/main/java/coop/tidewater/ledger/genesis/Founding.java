@@ -67,6 +67,7 @@ public final class Founding implements AutoCloseable {
 
     private Archives archives = Archives.NONE;
     private Unit unit = Unit.CREDITS;
+    private long longestGapMillis = Genesis.STANDARD_LONGEST_GAP_MILLIS;
 
     private Founding(Consumer<Run> sink, Executor workers, long timeMillis) {
         this.sink = sink;
@@ -129,6 +130,11 @@ public final class Founding implements AutoCloseable {
 
     public void setUnit(Unit founded) {
         unit = founded;
+    }
+
+    /** See {@link Genesis#longestGapMillis}. */
+    public void setLongestGap(long millis) {
+        longestGapMillis = millis;
     }
 
     /** The co-ops, as they would be founded with what has been added so far. */
@@ -203,7 +209,7 @@ public final class Founding implements AutoCloseable {
                 StateTable.RUNS,
                 tables.write(Table.RUNS, isOfVersion1 ? 0 : 1, _ -> 0, (_, _) -> Version1Run.MOVED));
         var summary = StateSummary.of(table -> written.getOrDefault(table, StateSummary.Extent.EMPTY), 0);
-        var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root(), unit);
+        var genesis = new Genesis(name, roster, timeMillis, discipline, summary.root(), unit, longestGapMillis);
         sink.accept(Checkpoint.founding(genesis, summary.posts().count()).toRun());
         return genesis;
     }

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.RunningTime;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateTable;
@@ -49,6 +50,11 @@ public interface Records {
     Posts posts();
 
     Array<Erasures> erasures();
+
+    /** The accounts are given and taken in block time. A tree's entries are converted by {@link Trees}. */
+    RunningTime runningTime();
+
+    void addStall(long millis);
 
     Governance governance();
 

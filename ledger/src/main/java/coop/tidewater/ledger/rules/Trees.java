@@ -4,6 +4,7 @@ import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.tree.TreeRoot;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,7 +21,8 @@ public final class Trees {
 
     /** Of an owner that exists. */
     public <K, V> Entries<K, V> of(Sort<K, V> sort, long owner) {
-        return of(sort.owner(owner)).entries(sort);
+        return of(sort.owner(owner))
+                .entries(Sorts.hasDeadlines(sort) ? records.runningTime().converting(sort) : sort);
     }
 
     public OwnerTree of(Owner owner) {

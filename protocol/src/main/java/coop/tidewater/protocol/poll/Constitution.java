@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.poll;
 
+import coop.tidewater.protocol.state.HasDeadlines;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -11,7 +12,8 @@ import java.util.Optional;
  * @param busyUntilMillis when the last of its elections can no longer be seated
  * @param notBeforeMillis no election under these bylaws closes earlier. So officers cannot overtake an election with one of their own
  */
-public record Constitution(Optional<Bylaws> bylaws, long term, long busyUntilMillis, long notBeforeMillis) {
+public record Constitution(Optional<Bylaws> bylaws, long term, long busyUntilMillis, long notBeforeMillis)
+        implements HasDeadlines<Constitution> {
     public static final Constitution NONE = new Constitution(Optional.empty(), 0, 0, 0);
 
     /** The term of the board that this election seats, since version 3. */
@@ -34,6 +36,16 @@ public record Constitution(Optional<Bylaws> bylaws, long term, long busyUntilMil
     /** The bylaws under which a board is elected stand, whatever the old one has voted since. */
     public Constitution seatingUnder(Bylaws electing, long newTerm) {
         return new Constitution(Optional.of(electing), newTerm, busyUntilMillis, 0);
+    }
+
+    @Override
+    public Constitution putOff(long millis) {
+        return new Constitution(bylaws, term, putOff(busyUntilMillis, millis), putOff(notBeforeMillis, millis));
+    }
+
+    /** Zero is no deadline. */
+    private static long putOff(long deadlineMillis, long millis) {
+        return deadlineMillis == 0 ? 0 : deadlineMillis + millis;
     }
 
     public static Constitution decode(Decoder in) {

@@ -1,5 +1,8 @@
 package coop.tidewater.protocol.poll;
 
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.state.HasDeadlines;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Duration;
@@ -14,6 +17,8 @@ import java.util.Optional;
  * @param convener who opened it, and answers for its memory and that of its ballots
  * @param voters how many are on its roll
  * @param quorum how many ballots it needs to be valid
+ * @param closesMillis with every stall since it was opened. It is exact while the poll is open, but later stalls still add to it
+ * @param announcedMillis when it was to close, as it was opened. It closes no earlier
  */
 public record Poll(
         long convener,
@@ -23,7 +28,9 @@ public record Poll(
         long quorum,
         long closesMillis,
         Optional<Contest> election,
-        Count count) {
+        Count count,
+        long announcedMillis)
+        implements HasDeadlines<Poll> {
     /** The longest that a question is open. */
     public static final Duration MAX_LENGTH = Duration.ofDays(366);
 
@@ -82,21 +89,32 @@ public record Poll(
     }
 
     private Poll with(Count changed) {
-        return new Poll(convener, roll, voters, question, quorum, closesMillis, election, changed);
+        return new Poll(convener, roll, voters, question, quorum, closesMillis, election, changed, announcedMillis);
+    }
+
+    @Override
+    public Poll putOff(long millis) {
+        return new Poll(
+                convener, roll, voters, question, quorum, closesMillis + millis, election, count, announcedMillis);
     }
 
     public static Poll decode(Decoder in) {
-        return new Poll(
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                Question.decode(in),
-                in.varint(),
-                in.varint(),
-                in.flag()
-                        ? Optional.of(new Contest(Slate.decode(in), Bylaws.decode(in), in.varint()))
-                        : Optional.empty(),
-                new Count(in.varint(), in.list(Question.MAX_OPTIONS, Decoder::varint), in.flag()));
+        long convener = in.varint();
+        long roll = in.varint();
+        long voters = in.varint();
+        Question question = Question.decode(in);
+        long quorum = in.varint();
+        long closesMillis = in.varint();
+        Optional<Contest> election = in.flag()
+                ? Optional.of(new Contest(Slate.decode(in), Bylaws.decode(in), in.varint()))
+                : Optional.empty();
+        var count = new Count(in.varint(), in.list(Question.MAX_OPTIONS, Decoder::varint), in.flag());
+        long announcedMillis = closesMillis;
+        if (in.remaining() > 0) {
+            announcedMillis = in.varint();
+            require(announcedMillis != closesMillis, "a poll is padded");
+        }
+        return new Poll(convener, roll, voters, question, quorum, closesMillis, election, count, announcedMillis);
     }
 
     public void encode(Encoder out) {
@@ -110,5 +128,8 @@ public record Poll(
         out.varint(count.ballots)
                 .list(count.votes, (votes, into) -> into.varint(votes))
                 .flag(count.isClearing);
+        if (announcedMillis != closesMillis) {
+            out.varint(announcedMillis);
+        }
     }
 }

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.RunningTime;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
@@ -26,23 +27,26 @@ import java.util.function.Function;
 final class ProofReader {
     private final StateProof proof;
     private final Iterator<StateProof.Leaf> leaves;
+    private final RunningTime runningTime;
     private boolean bodyRead;
 
     ProofReader(StateProof proof, BlockHeader block) {
         UnprovedException.check(proof.summary().root().equals(block.stateRoot()), "the proof is of another state");
         this.proof = proof;
         this.leaves = proof.leaves().iterator();
+        this.runningTime = proof.summary().runningTime();
     }
 
     Optional<Account> account(long number) {
-        return next(StateTable.ACCOUNTS, number);
+        return next(StateTable.ACCOUNTS, number).map(runningTime::inBlockTime);
     }
 
     Optional<AccountCard> card(long number, boolean withAccess) {
         Optional<byte[]> leaf = next(StateTable.ACCOUNTS, number, Merkle::leafHash);
         bodyRead = withAccess && leaf.isPresent();
-        return leaf.map(
-                bytes -> AccountCard.ofLeaf(bytes, Optional.of(proof.body()).filter(_ -> withAccess)));
+        return leaf.map(bytes ->
+                        AccountCard.ofLeaf(bytes, Optional.of(proof.body()).filter(_ -> withAccess)))
+                .map(runningTime::inBlockTime);
     }
 
     Optional<Space> space(long number) {
@@ -65,7 +69,8 @@ final class ProofReader {
     <T> Optional<T> tree(Query.InTree<T> query) {
         return next(query.owner().kind().table(), query.owner().number()).flatMap(record -> {
             bodyRead = true;
-            return TreeProof.open(record.tree(), proof.body(), tree -> query.read(record, tree));
+            return TreeProof.open(record.tree(), proof.body(), tree -> query.read(record, tree))
+                    .map(runningTime::inBlockTime);
         });
     }
 

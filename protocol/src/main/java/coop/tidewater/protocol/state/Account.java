@@ -33,7 +33,7 @@ public record Account(
         Usage usage,
         LineChain lines,
         Extras extras)
-        implements StateRecord {
+        implements StateRecord, HasDeadlines<Account> {
     public static final int MAX_WARDS_OF_KEY = 32;
     /** A share for each key, and one for all that have left. */
     public static final int MAX_WARDS = (Access.MAX_KEYS + 1) * MAX_WARDS_OF_KEY;
@@ -195,6 +195,15 @@ public record Account(
 
     public Access accessAt(long timeMillis) {
         return extended().isEmpty() ? Access.of(key) : extended().get().at(timeMillis);
+    }
+
+    public boolean hasDelay() {
+        return extended().isPresent() && extended().get().hasDelay();
+    }
+
+    @Override
+    public Account putOff(long millis) {
+        return hasDelay() ? withAccess(extended().orElseThrow().putOff(millis)) : this;
     }
 
     public Account withAccess(Access access) {

@@ -15,7 +15,8 @@ import java.util.Optional;
  *
  * @param extended empty if it has one key and nothing else. Anybody is shown {@linkplain Access#shownToAll a part}, and its guardians the whole
  */
-public record AccountCard(PublicKey key, int coop, boolean steward, boolean frozen, Optional<Access> extended) {
+public record AccountCard(PublicKey key, int coop, boolean steward, boolean frozen, Optional<Access> extended)
+        implements HasDeadlines<AccountCard> {
     /** Each is followed by a zero. No number begins so, and an account of version 1 has its flags there. */
     private static final int PLAIN = 0x80;
 
@@ -45,6 +46,11 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
 
     public Access accessAt(long timeMillis) {
         return extended.map(access -> access.at(timeMillis)).orElseGet(() -> Access.of(key));
+    }
+
+    @Override
+    public AccountCard putOff(long millis) {
+        return new AccountCard(key, coop, steward, frozen, extended.map(access -> access.putOff(millis)));
     }
 
     /** It stands in for the account where only its keys and its votes matter. */

@@ -16,13 +16,17 @@ import java.util.function.Function;
  * @param extents by {@linkplain StateTable table}. Beyond the first eight they end with the last that has a record, so that a new table
  *     changes no root until it is used
  * @param releasedVolumes how many volumes of posts are wholly released, so that a snapshot has only their roots
+ * @param stalledMillis see {@link RunningTime}. It is here so that every read proves it
  */
-public record StateSummary(List<Extent> extents, long releasedVolumes) {
+public record StateSummary(List<Extent> extents, long releasedVolumes, long stalledMillis) {
     private static final String DOMAIN = "commons/state/1";
     private static final int FIRST_TABLES = 8;
     private static final int MAX_LATER_TABLES = 56;
     /** In place of the count of accounts, of which every state has some. */
     private static final int LATER_TABLES_FOLLOW = 0;
+
+    /** The stalls are encoded as one more extent, with this root. Readers of any age hash later extents without knowing them. */
+    private static final Hash OF_STALLS = Hash.of(new Encoder().text("commons/stalls/1"));
 
     public record Extent(long count, Hash root) {
         public static final Extent EMPTY = new Extent(0, Merkle.EMPTY_ROOT);
@@ -44,7 +48,15 @@ public record StateSummary(List<Extent> extents, long releasedVolumes) {
 
     /** Asks for each table's extent once, in order. */
     public static StateSummary of(Function<StateTable<?>, Extent> extentOf, long releasedVolumes) {
-        return new StateSummary(StateTable.ALL.stream().map(extentOf).toList(), releasedVolumes);
+        return new StateSummary(StateTable.ALL.stream().map(extentOf).toList(), releasedVolumes, 0);
+    }
+
+    public StateSummary withStalls(long millis) {
+        return new StateSummary(extents, releasedVolumes, millis);
+    }
+
+    public RunningTime runningTime() {
+        return new RunningTime(stalledMillis);
     }
 
     public Extent extentOf(StateTable<?> table) {
@@ -81,22 +93,32 @@ public record StateSummary(List<Extent> extents, long releasedVolumes) {
     public static StateSummary decode(Decoder in) {
         long accountCount = in.varint();
         List<Extent> later = List.of();
+        long stalledMillis = 0;
         if (accountCount == LATER_TABLES_FOLLOW) {
             later = in.list(MAX_LATER_TABLES, Extent::decode);
             accountCount = in.varint();
             require(accountCount > 0 && !later.isEmpty() && later.getLast().count > 0, "a summary is padded");
+            if (later.getLast().root.equals(OF_STALLS)) {
+                stalledMillis = later.getLast().count;
+                later = later.subList(0, later.size() - 1);
+                require(later.isEmpty() || later.getLast().count > 0, "a summary is padded");
+            }
         }
         var extents = new ArrayList<>(List.of(new Extent(accountCount, Hash.decode(in))));
         while (extents.size() < FIRST_TABLES) {
             extents.add(Extent.decode(in));
         }
         extents.addAll(later);
-        return new StateSummary(List.copyOf(extents), in.varint());
+        return new StateSummary(List.copyOf(extents), in.varint(), stalledMillis);
     }
 
     public void encode(Encoder out) {
-        if (extents.size() > FIRST_TABLES) {
-            out.varint(LATER_TABLES_FOLLOW).list(extents.subList(FIRST_TABLES, extents.size()), Extent::encode);
+        var later = new ArrayList<>(extents.subList(FIRST_TABLES, extents.size()));
+        if (stalledMillis > 0) {
+            later.add(new Extent(stalledMillis, OF_STALLS));
+        }
+        if (!later.isEmpty()) {
+            out.varint(LATER_TABLES_FOLLOW).list(later, Extent::encode);
         }
         extents.subList(0, FIRST_TABLES).forEach(extent -> extent.encode(out));
         out.varint(releasedVolumes);

@@ -22,6 +22,7 @@ import coop.tidewater.protocol.state.Restart;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
+import coop.tidewater.protocol.state.RunningTime;
 import coop.tidewater.protocol.tree.Sort.Format;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -185,6 +186,11 @@ public final class Sorts {
             ACCOUNTS);
 
     private Sorts() {}
+
+    /** Whether its values are stored in {@link RunningTime}. */
+    public static boolean hasDeadlines(Sort<?, ?> sort) {
+        return sort.tag() == POLLS.tag() || sort.tag() == BYLAWS.tag() || sort.tag() == CONSTITUTION.tag();
+    }
 
     public static Sort<?, ?> withTag(int tag) {
         return ALL.stream()

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.StateSummary.Extent;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -33,8 +34,20 @@ class StateSummaryTest {
         assertThat(StateSummary.decode(new Decoder(out.toBytes()))).isEqualTo(with(Extent.EMPTY, USED));
     }
 
+    @Test
+    void stallsChangeTheRootAndAreReadBack() {
+        for (StateSummary summary :
+                List.of(TODAYS, StateSummary.of(table -> table.number() == 0 ? USED : Extent.EMPTY, 0))) {
+            var out = new Encoder();
+            summary.withStalls(21_000).encode(out);
+
+            assertThat(Decoder.whole(out.toBytes(), StateSummary::decode)).isEqualTo(summary.withStalls(21_000));
+            assertThat(summary.withStalls(21_000).root()).isNotEqualTo(summary.root());
+        }
+    }
+
     private static StateSummary with(Extent... later) {
         return new StateSummary(
-                Stream.concat(TODAYS.extents().stream(), Stream.of(later)).toList(), 2);
+                Stream.concat(TODAYS.extents().stream(), Stream.of(later)).toList(), 2, 0);
     }
 }

@@ -42,7 +42,8 @@ public record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMilli
                 terms.quorum(),
                 terms.closesMillis(),
                 election,
-                Poll.Count.noneFor(terms.question()));
+                Poll.Count.noneFor(terms.question()),
+                terms.closesMillis());
         if (!meter.tryToHold(convener, Prices.of(poll))) {
             return Outcome.of(Verdict.OVER_BUDGET);
         }

@@ -88,6 +88,7 @@ final class JsonPolls {
                 .put("mostChoices", poll.question().mostChoices())
                 .put("quorum", poll.quorum())
                 .put("closes", Json.time(poll.closesMillis()))
+                .put("announced", Json.time(poll.announcedMillis()))
                 .put("ballots", poll.count().ballots())
                 .set("votes", Json.array(poll.count().votes(), JsonNodeFactory.instance::numberNode));
         poll.election()

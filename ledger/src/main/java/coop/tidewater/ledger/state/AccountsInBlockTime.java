@@ -1,0 +1,39 @@
+package coop.tidewater.ledger.state;
+
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.RunningTime;
+import java.util.Optional;
+
+/** The accounts as the rules see them. Their cells have each delay in {@link RunningTime}. */
+record AccountsInBlockTime(HotArray<Account> stored, Records state) implements Records.Array<Account> {
+    @Override
+    public long count() {
+        return stored.count();
+    }
+
+    @Override
+    public Optional<Account> get(long number) {
+        Optional<Account> found = stored.get(number);
+        return found.isPresent() && found.get().hasDelay() ? found.map(state.runningTime()::inBlockTime) : found;
+    }
+
+    @Override
+    public Account peek(long number) {
+        return state.runningTime().inBlockTime(stored.peek(number));
+    }
+
+    @Override
+    public void set(long number, Account account) {
+        stored.set(number, toStore(account));
+    }
+
+    @Override
+    public long add(Account account) {
+        return stored.add(toStore(account));
+    }
+
+    private Account toStore(Account account) {
+        return account.hasDelay() ? state.runningTime().toStore(account) : account;
+    }
+}
