@@ -127,9 +127,8 @@ abstract class StoredNetworks {
         try (var session =
                 new Session(home, wallet.network(), Patience.STANDARD.givingUpAfter(Duration.ofMinutes(1)), true)) {
             var upgrade = new LocalUpgrade(wallet, session);
-            if (upgrade.isDue()) {
-                upgrade.carryOut();
-            }
+            assertThat(upgrade.isDue()).isTrue();
+            upgrade.carryOut();
         }
     }
 

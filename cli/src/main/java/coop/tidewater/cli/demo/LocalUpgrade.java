@@ -3,9 +3,11 @@ package coop.tidewater.cli.demo;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 
 /**
  * Takes a running local network to the newest version, by the votes of the operators whose keys its wallet holds. A vote that was cut
@@ -70,11 +73,26 @@ public record LocalUpgrade(Wallet wallet, Session session) {
     }
 
     private Outcome perform(Wallet.Key key, Operation operation) throws IOException {
-        Outcome outcome =
-                session.client().submit(session.sign(key, operation)).join().outcome();
+        Outcome outcome = outcomeOf(key, operation);
         if (!outcome.succeeded()) {
             throw new CommandException(key.name() + ": " + outcome.verdict().reason());
         }
         return outcome;
+    }
+
+    /** The first block after a start may be days later than the one that the action's expiry was worked out from. */
+    private Outcome outcomeOf(Wallet.Key key, Operation operation) throws IOException {
+        while (true) {
+            try {
+                return session.client()
+                        .submit(session.sign(key, operation))
+                        .join()
+                        .outcome();
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof ActionClosedException closed) || closed.standing() != Standing.EXPIRED) {
+                    throw e;
+                }
+            }
+        }
     }
 }

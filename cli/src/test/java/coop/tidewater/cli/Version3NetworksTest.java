@@ -1,0 +1,161 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Networks that version 3 left at any moment run on, and reach the newest version. migrate/fixtures/README.md says what each holds. */
+@Tag("long")
+class Version3NetworksTest extends StoredNetworks {
+    private static final PackedFolders FIXTURES = new PackedFolders("version-3.tar.xz");
+    private static final List<String> MEMBERS = List.of("alice", "bob", "carol", "dana", "erin", "farm");
+
+    enum Moment {
+        STOPPED,
+        UNSENT,
+        UNANSWERED,
+        KILLED,
+        SHARDS_ONLY,
+        RECODING,
+        LATE_DISK
+    }
+
+    Version3NetworksTest() {
+        super(FIXTURES, Instant.parse("2027-03-16T12:00:00Z"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyReceiptIsStillThereAndTheNetworkGoesOnInTheNewestVersion(Moment moment) throws Exception {
+        unpack(moment);
+
+        // The first actions are months old, so no node finds them by their ids.
+        assertThatItGoesOnWithItsReceipts(80, false);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STOPPED", "UNANSWERED", "KILLED"})
+    void anAuditRunsAllOfVersion3sBlocksAgainToTheSameRoots(Moment moment) throws IOException {
+        unpack(moment);
+
+        assertThat(commons("audit @net/node0/node.conf"))
+                .contains("Nothing differs")
+                .doesNotContain("Only");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STOPPED", "SHARDS_ONLY"})
+    void membersFindAllThatTheyHad(Moment moment) throws Exception {
+        unpack(moment);
+        resume();
+
+        for (String member : MEMBERS) {
+            commons("verify @net/expected/" + member + ".csv");
+            commons("statement " + member + " --out @now.csv");
+            assertThat(Files.readAllLines(folder.resolve("now.csv")))
+                    .containsAll(expected(member + ".csv").stream()
+                            .filter(line -> !line.contains("alance"))
+                            .toList());
+        }
+        assertThat(commons("space read 0 --count 20"))
+                .contains("The beans are up")
+                .doesNotContain("Regretted");
+        assertThat(commons("space read 2 --as bob")).contains("For the board alone");
+        assertThat(commons("record get 2 safe --as bob")).contains("Left, then right");
+        assertThat(commons("record list 0 hall/ --as alice")).contains("Choir");
+        assertThat(commons("poll show 1 1")).contains("A new roof?");
+        assertThat(commons("verify @net/roof.tally")).contains("A new roof?");
+        assertThat(commons("account dana")).contains("100.00 EUR", "Rent");
+        assertThat(commons("account farm")).contains("Supplies", "bonus");
+        assertThat(commons("account shop")).contains("ELECTION called", "No. 8");
+        assertThat(commons("account ward"))
+                .contains(wallet.key("found").secret().publicKey().toString());
+        commons("mirror --coop 0 --once --as operator0");
+    }
+
+    @Test
+    void whatWasOwedIsOwedAndWhatWasPaidIsPaid() throws Exception {
+        unpack(Moment.STOPPED);
+        resume();
+
+        assertThat(commons("claim list erin"))
+                .contains(
+                        "\"Garage\" for 2027-02: 12.00 EUR left of 20.00 EUR, 3.00 EUR forgiven",
+                        "\"Garage\" for 2027-03: 20.00 EUR left",
+                        "\"Shed\" for 2027-02: 7.00 EUR left",
+                        "\"Parts\": 30.00 EUR left of 40.00 EUR",
+                        "\"Offered\": 14.00 EUR left")
+                .doesNotContain("\"Garage\" for 2027-01", "\"Shed\" for 2027-03", "Forgiven", "Declined");
+        assertThat(commons("claim list dana")).contains("\"Rent\" for 2027-03: 50.00 EUR left");
+        assertThat(commons("claim list farm")).contains("\"Seed\": 20.00 EUR left");
+        assertThat(commons("claim list carol --settled")).contains("Paid", "Forgiven", "Declined");
+        String before = balanceOf("carol");
+        refused("link pay " + expected("eggs").getFirst() + " 12 --as erin");
+        refused("pay carol 10 --reference Paid --as erin");
+        refused("pay carol 11 --reference Forgiven --as erin");
+        refused("claim pay carol Seed 10 --for farm --as carol");
+        assertThat(refused("pay @net/may.csv --run wages --as alice")).containsIgnoringCase("already");
+        assertThat(balanceOf("carol")).isEqualTo(before);
+
+        commons("link pay " + expected("offered").getFirst() + " 14 --as erin");
+        commons("link pay " + expected("raffle").getFirst() + " 15 --as bob");
+        commons("claim pay carol Parts 30 --as erin");
+        commons("pay @net/bonus.csv --run bonus --as farm");
+        assertThat(commons("pay dana 6 --reference Half-approved --from farm --as bob"))
+                .contains("done");
+        assertThat(commons("claim list carol")).doesNotContain("Offered", "Raffle", "Parts");
+    }
+
+    /** Whether the ledger has done them or not, their commands have not heard of it. */
+    @ParameterizedTest
+    @EnumSource(names = {"UNSENT", "UNANSWERED"})
+    void whatTheOutboxHeldIsDoneOnce(Moment moment) throws Exception {
+        unpack(moment);
+        resume();
+
+        var terminal = new Terminal(folder);
+        for (int repeat = 0; repeat < 2; repeat++) {
+            expected("unsent").forEach(line -> terminal.run("net", line));
+        }
+
+        assertThat(commons("statement bob"))
+                .containsOnlyOnce("Unsent")
+                .containsOnlyOnce("Plain")
+                .containsOnlyOnce("Jam");
+        assertThat(commons("statement bob")).containsOnlyOnce("-9.00");
+        assertThat(commons("statement farm")).containsOnlyOnce("-6.00").containsOnlyOnce("-2.00");
+        assertThat(commons("statement alice")).containsOnlyOnce("-15.00");
+        assertThat(commons("claim list erin"))
+                .contains("\"Parts\": 24.00 EUR left", "the refund \"Parts\": 2.00 EUR left")
+                .doesNotContain("Shed");
+        assertThat(commons("claim list alice")).contains("the invoice \"Unsent\": 16.00 EUR left");
+        assertThat(commons("space read 0 --count 20")).containsOnlyOnce("Unsent");
+        assertThat(commons("space read 2 --as bob")).containsOnlyOnce("Unsent");
+        assertThat(commons("space read 3")).contains("Unsent");
+        refused("space read 4");
+        assertThat(commons("record get 0 hall/19 --as alice")).contains("Unsent");
+        commons("account unsent");
+    }
+
+    @Test
+    void whatALateDiskHeldIsStillListed() throws IOException {
+        unpack(Moment.LATE_DISK);
+
+        assertThat(listGivenUp()).contains("77.00 EUR");
+    }
+
+    private String balanceOf(String member) {
+        return commons("account " + member).replaceAll("(?s).* has (\\S+ EUR) \\(proved.*", "$1");
+    }
+
+    private List<String> expected(String name) throws IOException {
+        return Files.readAllLines(wallet.path().resolve("expected").resolve(name));
+    }
+}
