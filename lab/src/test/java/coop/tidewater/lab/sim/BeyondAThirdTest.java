@@ -18,6 +18,7 @@ import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -316,9 +317,18 @@ class BeyondAThirdTest {
             network.settle();
         }
 
-        restore(backups, network);
+        putBack(backups, network);
+        var coded = new HashSet<Hash>();
+        for (int second = 0; second < 200; second++) {
+            network.run(1_000);
+            network.periods().get(0).open().stream()
+                    .flatMap(edition -> edition.tallies().stream())
+                    .forEach(tally -> coded.add(tally.claim().digest()));
+        }
 
         requireAllBackBut(List.of(5L, 6L, 7L, 8L), network);
+        assertThat(coded)
+                .isSubsetOf(network.periods().get(0).seal().orElseThrow().digest());
     }
 
     /** It changes the last letter of one text in each bundle. */
@@ -399,13 +409,17 @@ class BeyondAThirdTest {
                 .isEqualTo(network.blocks.getFirst().header());
     }
 
-    /** In place of all that the seats have of the first period. */
     private static void restore(Map<Integer, ShardDisk> backups, ShardedNetwork network) {
+        putBack(backups, network);
+        network.run(200_000);
+    }
+
+    /** In place of all that the seats have of the first period. */
+    private static void putBack(Map<Integer, ShardDisk> backups, ShardedNetwork network) {
         network.peers.forEach((seat, peer) -> {
             deleteFirstPeriod(peer.shards);
             putBack(backups.get(seat), peer);
         });
-        network.run(200_000);
     }
 
     private static Stream<String> filesOfFirstPeriod(ShardDisk disk) {
