@@ -93,7 +93,7 @@ final class ClaimRules {
             case ACCEPT -> answer(own, change, Claim.Consent.ACCEPTED);
             case DECLINE -> answer(own, change, Claim.Consent.DECLINED);
             case FORGIVE -> forgive(own, change);
-            case REFUND -> refund(own, change);
+            case REFUND, REFUND_AS_SEARCHED -> refund(own, change);
         };
     }
 

@@ -202,7 +202,7 @@ public record Touches(
             case FORGIVE ->
                 Stream.concat(
                         ofClaim(own, party, change.name()), ofRents(party, List.of(new Operation.Transfer(own, 1))));
-            case REFUND -> Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
+            case REFUND, REFUND_AS_SEARCHED -> Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
         };
     }
 
@@ -249,7 +249,7 @@ public record Touches(
 
     private Stream<Touch> ofVote(long ward, Motion motion) {
         return switch (motion) {
-            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.OfClaim _, Motion.OfBylaws _ ->
+            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.PayDebt _, Motion.OfClaim _, Motion.OfBylaws _ ->
                 ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(Stream.of(at(Sorts.TENANTS, rent.recipient(), ward)), ofPending(ward));

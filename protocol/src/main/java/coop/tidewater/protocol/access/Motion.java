@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -23,6 +24,7 @@ public sealed interface Motion {
         return motion instanceof Grant
                 || motion instanceof Cancel
                 || motion instanceof Pay
+                || motion instanceof PayDebt
                 || motion instanceof OfClaim
                 || motion instanceof OfBylaws;
     }
@@ -36,6 +38,9 @@ public sealed interface Motion {
                 moved.recipient == asked.recipient
                         && moved.amount == asked.amount
                         && PaymentName.same(moved.reference, asked.reference);
+            case PayDebt moved
+            when other instanceof PayDebt asked ->
+                moved.debt.isSameAs(asked.debt) && moved.paid == asked.paid && moved.amount == asked.amount;
             case OfClaim(ClaimChange moved) when other instanceof OfClaim(ClaimChange asked) -> moved.hasTermsOf(asked);
             default -> false;
         };
@@ -61,6 +66,7 @@ public sealed interface Motion {
             case 9 -> new OfClaim(ClaimChange.decode(in));
             case 10 -> new OfBylaws(Bylaws.decodeIfAny(in));
             case 11 -> new Lapse(OptionalLong.of(in.varint()));
+            case 12 -> new PayDebt(Debt.decode(in), in.varint(), in.varint());
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
@@ -129,6 +135,15 @@ public sealed interface Motion {
         @Override
         public void encode(Encoder out) {
             out.octet(8).varint(recipient).varint(amount).text(reference);
+        }
+    }
+
+    /** The same for so much of one debt, while just that much is paid of it. */
+    record PayDebt(Debt debt, long paid, long amount) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            debt.encode(out.octet(12));
+            out.varint(paid).varint(amount);
         }
     }
 

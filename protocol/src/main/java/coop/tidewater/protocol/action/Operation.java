@@ -20,6 +20,7 @@ import java.util.Optional;
 public sealed interface Operation
         extends PaymentOperations, AccountOperations, SpaceOperations, PollOperations, FederationOperations
         permits Operation.Transfer,
+                PaymentOperations.PayDebt,
                 PaymentOperations.PayRequest,
                 PaymentOperations.PayFrom,
                 PaymentOperations.ChangeClaim,
@@ -175,6 +176,7 @@ public sealed interface Operation
                 Recover.KIND,
                 Collect.KIND,
                 Expel.KIND,
+                PayDebt.KIND,
                 PayRequest.KIND,
                 PayFrom.KIND,
                 ChangeClaim.KIND,

@@ -1,5 +1,8 @@
 package coop.tidewater.protocol.action;
 
+import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.access.Mandate;
@@ -21,6 +24,90 @@ import java.util.OptionalLong;
 /** The operations that pay by a name or for another, and that change claims. They are named through {@link Operation}. */
 public sealed interface PaymentOperations permits Operation {
     /**
+     * Pays so much of one debt, or nothing. It is safe to sign on several devices, since only one of them can find the debt as it says.
+     *
+     * @param payer the signer, or a treasury whose officer or bookkeeper signs. The approvals before the quorum get <em>approved</em>
+     * @param paid what its signer takes to be paid of the debt so far
+     * @param searched the signer's word that the statement shows no such payment. It counts only where an older version has lost records
+     */
+    record PayDebt(long payer, Debt debt, long paid, long amount, boolean searched) implements Operation {
+        static final Kind KIND = new Kind(
+                101,
+                in -> new PayDebt(in.varint(), Debt.decode(in), in.varint(), in.varint(), in.flag()),
+                Funding.PAYMENT,
+                Retry.SETS,
+                Creates.NOTHING);
+
+        public PayDebt {
+            require(amount > 0 && paid >= 0, "a payment moves at least one credit");
+            require(
+                    !(debt instanceof Debt.Request request) || (paid == 0 && amount == request.amount()),
+                    "a request is paid whole");
+        }
+
+        public static PayDebt of(long payer, Debt.Request request) {
+            return new PayDebt(payer, request, 0, request.amount(), false);
+        }
+
+        /** A payment of the same terms, whenever they were asked for. */
+        public static PayDebt of(long payer, PayRequest terms) {
+            Debt.Request request = terms.request();
+            boolean isNamed = !PaymentName.fold(request.name()).isEmpty();
+            return of(payer, isNamed ? new Debt.Request(request.creditor(), request.name(), terms.amount(), 0) : request);
+        }
+
+        public PayDebt asSearched() {
+            return new PayDebt(payer, debt, paid, amount, true);
+        }
+
+        /** What officers agree on. For a request without a date that is the same as in {@link PayFrom}, so either can approve it. */
+        public Motion motion() {
+            return debt instanceof Debt.Request request && request.madeSecond() == 0
+                    ? new Motion.Pay(request.creditor(), amount, request.name())
+                    : new Motion.PayDebt(debt, paid, amount);
+        }
+
+        /** The nearest that a network understands before it has voted for version 4. That names no month and no part. */
+        public Optional<Operation> inVersion3(long signer) {
+            long made =
+                    switch (debt) {
+                        case Debt.Request request -> request.madeSecond();
+                        case Debt.Invoice invoice -> new ClaimCode(invoice.debtor(), invoice.secret()).asMade();
+                        case Debt.Refund _, Debt.Month _ -> new ClaimCode(payer, 0).asMade();
+                    };
+            var request = new PayRequest(debt.creditor(), amount, ClaimReference.of(debt.name()), made);
+            if (signer == payer) {
+                return Optional.of(request);
+            }
+            boolean isAnothers = debt instanceof Debt.Invoice invoice && invoice.debtor() != payer;
+            return isAnothers || PaymentName.fold(debt.name()).isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new PayFrom(payer, request));
+        }
+
+        @Override
+        public Optional<Credit> credit(long signer) {
+            return Optional.of(new Credit(payer, debt.creditor(), amount, debt.name()));
+        }
+
+        @Override
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public Subject subject(long signer) {
+            return new Subject.AnAccount(signer == payer ? debt.creditor() : payer);
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            debt.encode(out.varint(payer));
+            out.varint(paid).varint(amount).flag(searched);
+        }
+    }
+
+    /**
      * A transfer that the payer makes once for each recipient, amount and {@linkplain PaymentName reference}. So it is safe to sign again,
      * on any device.
      *
@@ -41,7 +128,7 @@ public sealed interface PaymentOperations permits Operation {
             return new PayRequest(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES), in.varint());
         }
 
-        /** With its signer's word that the statement shows no payment of it under version 1. Only version 3 takes that. */
+        /** With its signer's word that the statement shows no payment of it under version 1. Version 2 does not take that. */
         public PayRequest asSearched() {
             return new PayRequest(recipient, amount, reference, madeSecond + SEARCHED);
         }
@@ -57,6 +144,11 @@ public sealed interface PaymentOperations permits Operation {
 
         public Transfer transfer() {
             return new Transfer(recipient, amount, reference);
+        }
+
+        /** For one without a claim's code. */
+        public Debt.Request request() {
+            return new Debt.Request(recipient, reference, amount, asAsked().madeSecond);
         }
 
         @Override

@@ -104,7 +104,9 @@ public enum Verdict {
             106,
             "the sealed reference may name a rent or an invoice that the payer's device could not see; pay with the reference unsealed"),
     /** Since version 3. */
-    CANNOT_TELL(107, "the ledger cannot tell whether that is paid already; see the statement");
+    CANNOT_TELL(107, "the ledger cannot tell whether that is paid already; see the statement"),
+    /** Since version 4. Its outcome says how much is paid. */
+    PAID_MEANWHILE(108, "more or less is paid of that debt than the payment says; look at it again");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -23,7 +23,13 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
         ACCEPT,
         DECLINE,
         FORGIVE,
-        REFUND;
+        REFUND,
+        /** With its signer's word that the statement shows no earlier refund. That counts only where an older version has lost records. */
+        REFUND_AS_SEARCHED;
+
+        public boolean isRefund() {
+            return this == REFUND || this == REFUND_AS_SEARCHED;
+        }
 
         /** Whether it gives up or owns up to anything, and so takes a quorum of a treasury's officers. */
         public boolean concedes() {
@@ -42,7 +48,7 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
                         && party < Integer.MAX_VALUE,
                 "that needs the other party's account");
         require(
-                deed == Deed.FORGIVE ? slot >= 0 : slot == (deed == Deed.REFUND ? ClaimKey.REFUND : ClaimKey.INVOICE),
+                deed == Deed.FORGIVE ? slot >= 0 : slot == (deed.isRefund() ? ClaimKey.REFUND : ClaimKey.INVOICE),
                 "that cannot be done to that kind of claim");
         require(
                 deed != Deed.BILL
@@ -71,6 +77,11 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
     /** The signer then owes so much, of what that customer's invoice has been paid. */
     public static ClaimChange refund(long customer, String invoice, long inAll) {
         return new ClaimChange(Deed.REFUND, customer, invoice, ClaimKey.REFUND, inAll, 0);
+    }
+
+    /** Of a refund. */
+    public ClaimChange asSearched() {
+        return new ClaimChange(Deed.REFUND_AS_SEARCHED, party, name, slot, amount, dueDay);
     }
 
     /** In the tree of whoever makes the change. */

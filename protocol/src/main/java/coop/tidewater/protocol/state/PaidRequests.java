@@ -34,13 +34,7 @@ public record PaidRequests(long completeFromSecond, long count) {
 
     /** The key of its entry. A request without a name is known by its time. */
     public static long markOf(Operation.PayRequest request) {
-        String name = PaymentName.fold(request.reference());
-        Encoder terms = new Encoder()
-                .varint(request.recipient())
-                .varint(request.amount())
-                .text(name)
-                .varint(name.isEmpty() ? request.madeSecond() : 0);
-        return Hash.of(terms).first();
+        return request.request().mark();
     }
 
     public static PaidRequests decode(Decoder in) {

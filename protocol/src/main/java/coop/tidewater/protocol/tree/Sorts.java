@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.tree;
 
+import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
@@ -93,7 +94,15 @@ public final class Sorts {
     /** Its invoices, and the refunds to it, that have ended. They stop a repeat. */
     public static final Sort<ClaimKey, Claim> SETTLED = ofClaims(35);
 
-    /** By landlord and name, the last month of a rent that has bounced, or was over when it was held, if its claim had no room. */
+    /** Its debts that have ended under version 4: invoices and refunds for ever, and months for 400 days. Strangers can add to them. */
+    public static final Sort<ClaimKey, Claim> PAID = ofClaims(38);
+    /** The dated requests that it has paid, until they lapse. */
+    public static final Sort<PaidLink, Boolean> PAID_LINKS =
+            new Sort<>(39, Owner.Kind.ACCOUNT, new Format<>(PaidLink::decode, PaidLink::encode), Format.NOTHING);
+    /** By customer, its invoices of which version 2 may have forgotten a refund. */
+    public static final Sort<ClaimKey, Boolean> DOUBTFUL_REFUNDS =
+            new Sort<>(40, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NOTHING);
+    /** Until version 4. By landlord and name, the last month of a rent that has bounced, or was over when it was held, if its claim had no room. */
     public static final Sort<ClaimKey, Long> OWED_THROUGH = ofMonths(36);
 
     /** The same in the landlord's tree, by tenant and name. */
@@ -157,6 +166,9 @@ public final class Sorts {
             DEBTS,
             OFFERS,
             SETTLED,
+            PAID,
+            PAID_LINKS,
+            DOUBTFUL_REFUNDS,
             OWED_THROUGH,
             CLAIMED_THROUGH,
             WARDS,

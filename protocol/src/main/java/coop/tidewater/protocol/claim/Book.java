@@ -1,0 +1,122 @@
+package coop.tidewater.protocol.claim;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Says of any {@link Debt} whether one payer owes it or has paid it. The rules decide by this, and clients ask it before they sign.
+ *
+ * @param access the payer's, at that time
+ * @param datedFromSecond when the network began to tell requests apart by their dates. An earlier one is known by its terms alone
+ */
+public record Book(Source source, long payer, Access access, long timeMillis, long datedFromSecond) {
+    /** The accounts' trees. One that does not exist, or that the reader may not see, is empty. */
+    public interface Source {
+        /** The first entry with that key or a later one. */
+        <K, V> Optional<Map.Entry<K, V>> first(Sort<K, V> sort, long owner, K key);
+
+        default <K, V> Optional<V> get(Sort<K, V> sort, long owner, K key) {
+            return first(sort, owner, key)
+                    .filter(entry -> entry.getKey().equals(key))
+                    .map(Map.Entry::getValue);
+        }
+    }
+
+    /** Empty if there is no such debt. A month that was settled over 400 days ago may be none any more. */
+    public Optional<Claim> find(Debt debt) {
+        return switch (debt) {
+            case Debt.Invoice invoice ->
+                written(invoice, Sorts.OFFERS, Sorts.DEBTS, Sorts.PAID)
+                        .or(() -> inCreditorsTree(invoice, Sorts.CLAIMS))
+                        .or(() -> inCreditorsTree(invoice, Sorts.SETTLED))
+                        .filter(found -> found.secret() == invoice.secret()
+                                || (invoice.debtor() == payer && invoice.secret() == 0));
+            // What ended before version 4 is only in the creditor's tree.
+            case Debt.Refund refund ->
+                written(refund, Sorts.DEBTS, Sorts.PAID).or(() -> inCreditorsTree(refund, Sorts.SETTLED));
+            case Debt.Month month -> written(month, Sorts.DEBTS, Sorts.PAID).or(() -> unwritten(month));
+            case Debt.Request request ->
+                Optional.of(new Claim(
+                        request.name(),
+                        request.amount(),
+                        isPaid(request) ? request.amount() : 0,
+                        0,
+                        Claim.Consent.OFFERED,
+                        Claim.dayAt(timeMillis),
+                        0));
+        };
+    }
+
+    /** The sorts are in the order in which a claim passes through them, so a client that reads them at different blocks misses none. */
+    @SafeVarargs
+    private Optional<Claim> written(Debt.Claimed debt, Sort<ClaimKey, Claim>... sorts) {
+        ClaimKey key = debt.keyFor(payer);
+        if (key.party() == payer && debt.creditor() < Integer.MAX_VALUE) {
+            for (Sort<ClaimKey, Claim> sort : sorts) {
+                Optional<Claim> found = source.get(sort, payer, key.withParty(debt.creditor()));
+                if (found.isPresent()) {
+                    return found;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Claim> inCreditorsTree(Debt.Claimed debt, Sort<ClaimKey, Claim> sort) {
+        return source.get(sort, debt.creditor(), debt.keyFor(payer));
+    }
+
+    /** A rent owes each month from its mandate's next one on, with no record. */
+    private Optional<Claim> unwritten(Debt.Month debt) {
+        return rentCalled(debt.name(), debt.creditor())
+                .filter(rent -> rent.isDueIn(debt.month()))
+                .filter(_ -> debt.month() > Months.latestAt(timeMillis) - Months.MAX_UNTOUCHED)
+                .map(rent -> Claim.ofRent(rent.name(), rent.amount(), debt.month()));
+    }
+
+    public Optional<Mandate.Monthly> rentCalled(String name, long creditor) {
+        return access.monthlies()
+                .filter(rent -> rent.recipient() == creditor && PaymentName.same(rent.name(), name))
+                .findFirst();
+    }
+
+    /** Months that have not begun are paid in their order. This is the one whose turn it is. */
+    public static long nextToPayAhead(Mandate.Monthly rent, long timeMillis) {
+        return Math.max(rent.nextMonth(), Months.latestAt(timeMillis) + 1);
+    }
+
+    /** Whether its date is part of what it is. */
+    public boolean isDated(Debt.Request request) {
+        return request.madeSecond() > 0 && request.madeSecond() >= datedFromSecond;
+    }
+
+    /** A payment by terms alone, such as a run's row, counts for every request on those terms that had been made by then. */
+    private boolean isPaid(Debt.Request request) {
+        if (!isDated(request)) {
+            return hasPaidTermsOf(request);
+        }
+        return source.get(Sorts.PAID_LINKS, payer, PaidLink.of(request)).isPresent()
+                || source.get(Sorts.REQUESTS, payer, request.mark())
+                        .filter(paid -> paid.madeSecond() >= request.madeSecond())
+                        .isPresent();
+    }
+
+    /** Whether any request or row with its creditor, amount and name is paid. */
+    public boolean hasPaidTermsOf(Debt.Request request) {
+        return source.get(Sorts.REQUESTS, payer, request.mark()).isPresent() || hasPaidALinkLike(request);
+    }
+
+    /** The same for dated requests that have not lapsed. */
+    public boolean hasPaidALinkLike(Debt.Request request) {
+        long mark = request.mark();
+        return source.first(Sorts.PAID_LINKS, payer, PaidLink.firstAt(mark, timeMillis))
+                .filter(link -> link.getKey().mark() == mark)
+                .isPresent();
+    }
+}
