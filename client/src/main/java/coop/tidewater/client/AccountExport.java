@@ -79,7 +79,11 @@ public record AccountExport(
     private static boolean onlyPays(Transaction signed) {
         return signed instanceof Action action
                 && switch (action.operation()) {
-                    case Operation.Transfer _, SealedTransfer _, Operation.PayRequest _, Operation.Collect _ -> true;
+                    case Operation.Transfer _,
+                            SealedTransfer _,
+                            Operation.PayDebt _,
+                            Operation.PayRequest _,
+                            Operation.Collect _ -> true;
                     default -> false;
                 };
     }

@@ -341,7 +341,7 @@ final class DebtModel {
             case ACCEPT -> consent(asDebtor.invoice, change.amount(), Consent.ACCEPTED);
             case DECLINE -> consent(asDebtor.invoice, change.amount(), Consent.DECLINED);
             case FORGIVE -> forgive(asCreditor, change.key(), change.amount());
-            case REFUND ->
+            case REFUND, REFUND_AS_SEARCHED ->
                 refund(asDebtor, asCreditor.invoice, change.amount())
                         .or(Verdict.CANNOT_TELL, hasRefundInDoubt(asDebtor));
         };

@@ -130,6 +130,7 @@ public final class AccessWords {
             case Motion.Pay(long recipient, long amount, String reference) ->
                 "pay " + unit.format(amount) + " to " + AccountName.of(recipient) + " for \""
                         + Words.harmless(reference) + "\"";
+            case Motion.PayDebt pay -> ClaimWords.of(pay.debt(), pay.paid(), pay.amount(), unit);
             case Motion.OfClaim(ClaimChange change) -> ClaimWords.of(change, unit);
             case Motion.OfBylaws(Optional<Bylaws> bylaws) -> PollWords.of(bylaws);
             case Motion.Lapse _ -> "let its invitation lapse";

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import java.time.LocalDate;
 import java.util.List;
 
@@ -24,6 +25,18 @@ public final class ClaimWords {
             case FORGIVE -> "forgive %s %s in all of %s".formatted(party, amount, what);
             case REFUND, REFUND_AS_SEARCHED -> "owe %s %s in all, as %s".formatted(party, amount, what);
         };
+    }
+
+    static String of(Debt debt, long paid, long amount, Unit unit) {
+        String what = debt instanceof Debt.Claimed claimed
+                ? nameOf(debt.name(), claimed.keyFor(0))
+                : "the request \"" + Words.harmless(debt.name()) + "\"";
+        return "pay %s to %s for %s%s"
+                .formatted(
+                        unit.format(amount),
+                        partyOf(debt.creditor()),
+                        what,
+                        paid > 0 ? ", after the " + unit.format(paid) + " paid so far" : "");
     }
 
     /** It names the other party. */

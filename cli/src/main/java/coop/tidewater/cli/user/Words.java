@@ -115,6 +115,9 @@ public final class Words {
             case SealedTransfer sealed -> of(sealed.with(""), unit) + ", with a sealed reference";
             case ShareReferences share -> "shares sealed references with " + AccountName.of(share.account());
             case Operation.PayRequest request -> of(request.transfer(), unit) + ", as requested";
+            case Operation.PayDebt asked ->
+                "has " + AccountName.of(asked.payer()) + " "
+                        + ClaimWords.of(asked.debt(), asked.paid(), asked.amount(), unit);
             case Operation.PayFrom asked ->
                 of(asked.invoice().transfer(), unit) + ", from the treasury " + AccountName.of(asked.treasury());
             case Operation.ChangeClaim(long account, ClaimChange change) ->

@@ -211,8 +211,13 @@ public record Intention(
 
     private static boolean holds(Motion motion, Access access) {
         return switch (motion) {
-            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.PayDebt _, Motion.OfClaim _, Motion.OfBylaws _ ->
-                false;
+            case Motion.Halt _,
+                    Motion.Withdraw _,
+                    Motion.Lapse _,
+                    Motion.Pay _,
+                    Motion.PayDebt _,
+                    Motion.OfClaim _,
+                    Motion.OfBylaws _ -> false;
             case Motion.Grant(Mandate granted) ->
                 access.mandate(granted.name())
                         .filter(found -> !found.held() && hasSameTerms(found, granted))

@@ -46,6 +46,8 @@ final class Named {
         switch (operation) {
             case Operation.PayRequest request ->
                 ClaimCode.in(request.madeSecond()).ifPresent(code -> accounts.add(code.debtor()));
+            case Operation.PayDebt asked ->
+                accounts.addAll(List.of(asked.payer(), asked.debt().creditor()));
             case Operation.PayFrom asked -> accounts.add(asked.treasury());
             case Operation.Collect rent -> accounts.addAll(List.of(rent.payer(), rent.recipient()));
             case Operation.ChangeClaim asked ->
@@ -89,6 +91,7 @@ final class Named {
             case Motion.Grant(Mandate.Monthly rent) -> accounts.add(rent.recipient());
             case Motion.Grant(Mandate.Allowance allowance) -> accounts.add(allowance.bookkeeper());
             case Motion.Pay pay -> accounts.add(pay.recipient());
+            case Motion.PayDebt pay -> accounts.add(pay.debt().creditor());
             case Motion.OfClaim claim -> accounts.add(claim.change().party());
             case Motion.OfBylaws(Optional<Bylaws> bylaws) -> bylaws.ifPresent(this::add);
             case Motion.Grant _,

@@ -72,6 +72,7 @@ public record Touches(
                         : ofNamed(signer, transfer).toList();
             case Operation.Publish post ->
                 rolesOf(signer).settle(post.space()) ? List.of() : List.of(moreRoles(signer));
+            case Operation.PayDebt _ -> List.of();
             case Operation.PayRequest request -> ofPaying(signer, request);
             case Operation.PayFrom(long treasury, Operation.PayRequest invoice, long _) ->
                 all(ofPaying(treasury, invoice).stream(), ofChecked(treasury, invoice));
@@ -207,7 +208,8 @@ public record Touches(
             case FORGIVE ->
                 Stream.concat(
                         ofClaim(own, party, change.name()), ofRents(party, List.of(new Operation.Transfer(own, 1))));
-            case REFUND, REFUND_AS_SEARCHED -> Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
+            case REFUND, REFUND_AS_SEARCHED ->
+                Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
         };
     }
 
@@ -254,8 +256,13 @@ public record Touches(
 
     private Stream<Touch> ofVote(long ward, Motion motion) {
         return switch (motion) {
-            case Motion.Halt _, Motion.Withdraw _, Motion.Lapse _, Motion.Pay _, Motion.PayDebt _, Motion.OfClaim _, Motion.OfBylaws _ ->
-                ofPending(ward);
+            case Motion.Halt _,
+                    Motion.Withdraw _,
+                    Motion.Lapse _,
+                    Motion.Pay _,
+                    Motion.PayDebt _,
+                    Motion.OfClaim _,
+                    Motion.OfBylaws _ -> ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(Stream.of(at(Sorts.TENANTS, rent.recipient(), ward)), ofPending(ward));
             case Motion.Grant _ -> ofPending(ward);

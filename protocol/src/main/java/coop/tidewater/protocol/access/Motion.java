@@ -1,8 +1,8 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.wire.Decoder;

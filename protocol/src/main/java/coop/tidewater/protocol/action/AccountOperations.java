@@ -151,7 +151,9 @@ public sealed interface AccountOperations permits Operation {
                     !(motion instanceof Motion.Lapse lapse && lapse.steward().isPresent()),
                     "only the ledger notes who has made an invitation");
             require(!(motion instanceof Motion.OfBylaws), "bylaws are approved by adopting them");
-            require(!(motion instanceof Motion.Pay || motion instanceof Motion.PayDebt), "an invoice is approved by paying it from the treasury");
+            require(
+                    !(motion instanceof Motion.Pay || motion instanceof Motion.PayDebt),
+                    "an invoice is approved by paying it from the treasury");
             require(
                     !(motion instanceof Motion.OfClaim),
                     "a change of a claim is approved by making it for the treasury");

@@ -1,8 +1,5 @@
 package coop.tidewater.protocol.action;
 
-import coop.tidewater.protocol.claim.ClaimReference;
-import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.Debt;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.access.Mandate;
@@ -13,6 +10,9 @@ import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Operation.Credit;
 import coop.tidewater.protocol.action.Operation.Transfer;
 import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.wire.Decoder;
@@ -53,7 +53,8 @@ public sealed interface PaymentOperations permits Operation {
         public static PayDebt of(long payer, PayRequest terms) {
             Debt.Request request = terms.request();
             boolean isNamed = !PaymentName.fold(request.name()).isEmpty();
-            return of(payer, isNamed ? new Debt.Request(request.creditor(), request.name(), terms.amount(), 0) : request);
+            return of(
+                    payer, isNamed ? new Debt.Request(request.creditor(), request.name(), terms.amount(), 0) : request);
         }
 
         public PayDebt asSearched() {
@@ -69,12 +70,11 @@ public sealed interface PaymentOperations permits Operation {
 
         /** The nearest that a network understands before it has voted for version 4. That names no month and no part. */
         public Optional<Operation> inVersion3(long signer) {
-            long made =
-                    switch (debt) {
-                        case Debt.Request request -> request.madeSecond();
-                        case Debt.Invoice invoice -> new ClaimCode(invoice.debtor(), invoice.secret()).asMade();
-                        case Debt.Refund _, Debt.Month _ -> new ClaimCode(payer, 0).asMade();
-                    };
+            long made = switch (debt) {
+                case Debt.Request request -> request.madeSecond();
+                case Debt.Invoice invoice -> new ClaimCode(invoice.debtor(), invoice.secret()).asMade();
+                case Debt.Refund _, Debt.Month _ -> new ClaimCode(payer, 0).asMade();
+            };
             var request = new PayRequest(debt.creditor(), amount, ClaimReference.of(debt.name()), made);
             if (signer == payer) {
                 return Optional.of(request);

@@ -23,7 +23,8 @@ public record PaidLink(long mark, long madeSecond) {
     /** The first with those terms that has not lapsed. */
     static PaidLink firstAt(long mark, long timeMillis) {
         return new PaidLink(
-                mark, Math.max(0, timeMillis / 1000 - Duration.ofDays(Claim.KEPT_DAYS).toSeconds()));
+                mark,
+                Math.max(0, timeMillis / 1000 - Duration.ofDays(Claim.KEPT_DAYS).toSeconds()));
     }
 
     public static PaidLink decode(Decoder in) {

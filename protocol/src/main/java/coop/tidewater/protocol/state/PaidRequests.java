@@ -1,8 +1,6 @@
 package coop.tidewater.protocol.state;
 
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 

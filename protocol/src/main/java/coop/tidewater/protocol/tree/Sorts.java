@@ -1,10 +1,10 @@
 package coop.tidewater.protocol.tree;
 
-import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.BallotPaper;

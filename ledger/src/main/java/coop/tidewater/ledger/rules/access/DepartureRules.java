@@ -57,6 +57,7 @@ public final class DepartureRules {
                     SealedTransfer _,
                     ShareReferences _,
                     Operation.PayRequest _,
+                    Operation.PayDebt _,
                     Operation.PayFrom _,
                     Operation.PayBatch _,
                     Operation.Collect _,

@@ -124,6 +124,7 @@ public final class Prices {
             case Motion.Appoint(Board board) -> TRUSTEE_BYTES * board.trustees().size();
             case Motion.Grant(Mandate mandate) -> of(mandate);
             case Motion.OfClaim(ClaimChange change) -> change.name().getBytes(UTF_8).length;
+            case Motion.PayDebt payment -> payment.debt().name().getBytes(UTF_8).length;
             case Motion.Pay invoice -> invoice.reference().getBytes(UTF_8).length;
             case Motion.KeepOnly _,
                     Motion.Revoke _,
