@@ -1,5 +1,8 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.claim.Debt;
+import java.util.OptionalLong;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.claim.Claim;
@@ -16,17 +19,32 @@ import java.util.Optional;
  * @param debtor or {@link ClaimKey#ANYBODY}
  * @param key as it lies in the tree that was read
  * @param mandate the monthly payment of a rent, unless that has ended
+ * @param isAhead it is a month that has not begun. Its debtor may pay it, but does not owe it yet
  */
-public record Due(long creditor, long debtor, ClaimKey key, Claim claim, Optional<Tenancy> mandate) {
+public record Due(long creditor, long debtor, ClaimKey key, Claim claim, Optional<Tenancy> mandate, boolean isAhead) {
     /** What either party sends to have a rent paid under its mandate, if that covers it. */
     public Optional<Operation.Collect> collection() {
-        return mandate.filter(rent -> claim.left() <= rent.amount())
+        return mandate.filter(rent -> !isAhead && claim.left() <= rent.amount())
                 .map(rent -> new Operation.Collect(debtor, rent.name(), creditor, claim.left(), key.month()));
     }
 
-    /** What the debtor sends to pay so much of it. A rent's oldest month is paid first. */
+    /** What the debtor asks of an outbox to pay so much under its name. A rent's oldest month is paid first. */
     public Operation.PayRequest payment(long amount) {
         return new Operation.PayRequest(creditor, amount, ClaimReference.of(claim.name()), code().asMade());
+    }
+
+    /** Pays so much of this very debt. The ledger refuses it if more has been paid since this was read. */
+    public Operation.PayDebt namedPayment(long amount) {
+        return new Operation.PayDebt(debtor, debt(), claim.paid(), amount, false);
+    }
+
+    public Debt debt() {
+        return Debt.of(creditor, debtor, key, claim);
+    }
+
+    /** By its name in any spelling, or by the reference that stands for a long one. */
+    public boolean isCalled(String name) {
+        return PaymentName.same(claim.name(), name) || ClaimReference.markIn(name).equals(OptionalLong.of(key.mark()));
     }
 
     /** What the creditor sends to forgive all that is left. */

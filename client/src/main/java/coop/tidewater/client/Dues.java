@@ -1,5 +1,11 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.claim.Book;
+import coop.tidewater.protocol.claim.Debt;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
@@ -36,7 +42,7 @@ import java.util.stream.Stream;
  *
  * {@snippet :
  * List<Due> owed = Dues.of(client, landlord).owedTo();
- * outbox.collect(landlord, key, owed.stream().flatMap(due -> due.collection().stream()).toList(), false, listener);
+ * outbox.collect(landlord, key, owed.stream().flatMap(due -> due.collection().stream()).toList(), listener);
  * }
  */
 public final class Dues {
@@ -134,7 +140,7 @@ public final class Dues {
                 : receivables().owed();
     }
 
-    /** By creditor. */
+    /** By creditor. A month that is partly paid {@linkplain Due#isAhead ahead} is among them. */
     public List<Due> owedBy() {
         return steadily(Sorts.DEBTS, this::ownRents);
     }
@@ -144,9 +150,108 @@ public final class Dues {
         return steadily(Sorts.OFFERS, Map::of);
     }
 
-    /** Its invoices, and the refunds to it, that ended in the last 400 days, and perhaps older ones. */
+    /** Its invoices, and the refunds to it, that have ended. Before version 4 they were dropped after 400 days. */
     public List<Due> settled() {
         return steadily(Sorts.SETTLED, Map::of);
+    }
+
+    /** What it owed and is now paid or forgiven, since version 4. Strangers can add to it, so read it {@linkplain #with by party}. */
+    public List<Due> paidBy() {
+        return version() > Version.THIRD ? steadily(Sorts.PAID, Map::of) : List.of();
+    }
+
+    /** What a payment to the party that is {@linkplain #with named} could be for. */
+    public Payables payables() {
+        // In this order, an invoice that is accepted meanwhile is in one of the lists.
+        List<Due> invoices = offered();
+        List<Due> owed = owedBy();
+        Map<Boolean, List<Due>> byConsent = Stream.of(owed, comingMonths(owed), invoices)
+                .flatMap(List::stream)
+                .collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
+        return new Payables(byConsent.getOrDefault(true, List.of()), byConsent.getOrDefault(false, List.of()));
+    }
+
+    /** Of each rent, the first month after this device's that is not settled, unless that is listed already. */
+    private List<Due> comingMonths(List<Due> listed) {
+        Reading<Account> own = reader.read(new Query.OfAccount(account));
+        long next = Months.at(own.block().timeMillis(), ZoneId.systemDefault()) + 1;
+        var coming = new ArrayList<Due>();
+        landlordsIn(own).forEach((landlord, rents) -> rents.stream()
+                .filter(rent -> !rent.held())
+                .forEach(rent -> {
+                    long month = Math.max(next, rent.nextMonth());
+                    ClaimKey key = ClaimKey.of(landlord, rent.name(), ClaimKey.slotOf(month));
+                    if (listed.stream()
+                            .noneMatch(due -> due.key().equals(key)
+                                    || (due.isAhead() && due.key().hasNameOf(key)))) {
+                        bookAt(own)
+                                .flatMap(book -> book.find(new Debt.Month(
+                                        landlord, rent.name(), Months.number(Months.named(month)))))
+                                .filter(Claim::isOpen)
+                                .ifPresent(claim ->
+                                        coming.add(new Due(landlord, account, key, claim, Optional.of(rent), true)));
+                    }
+                }));
+        return coming;
+    }
+
+    /** Those to whom it pays a rent or owes anything. For an account without a tree that takes no read. */
+    public Set<Long> creditorsAt(Reading<Account> own) {
+        var creditors = new HashSet<Long>();
+        own.value().flatMap(Account::extended).stream()
+                .flatMap(Access::monthlies)
+                .map(Mandate.Monthly::recipient)
+                .filter(this::isMeant)
+                .forEach(creditors::add);
+        if (own.value().flatMap(Account::tree).isPresent()) {
+            byClaimKey(Sorts.DEBTS).keySet().forEach(key -> creditors.add(key.party()));
+        }
+        return creditors;
+    }
+
+    /** The first row that goes to a creditor and names none of those debts. */
+    public OptionalInt firstRowBesideDebts(PaymentRun run) {
+        Set<Long> creditors = creditorsAt(reader.read(new Query.OfAccount(account)));
+        var payables = new HashMap<Long, Payables>();
+        return IntStream.range(0, creditors.isEmpty() ? 0 : run.rows().size())
+                .filter(place -> {
+                    Operation.Transfer row = run.rows().get(place);
+                    if (!creditors.contains(row.recipient())) {
+                        return false;
+                    }
+                    Payables owed = payables.computeIfAbsent(
+                            row.recipient(), payee -> with(payee).payables());
+                    // A row without a reference bears the run's name, but only for a rent.
+                    boolean isRent = row.reference().isEmpty()
+                            && owed.called(run.id().name()).stream()
+                                    .anyMatch(due -> due.key().isOfRent());
+                    return !isRent && owed.needsChoice(row.reference());
+                })
+                .findFirst();
+    }
+
+    /** How a debt of the account stands, as the ledger would judge it. Empty if there is none in the account's own records. */
+    public Optional<Claim> find(Debt debt) {
+        return bookAt(reader.read(new Query.OfAccount(account))).flatMap(book -> book.find(debt));
+    }
+
+    private Optional<Book> bookAt(Reading<Account> own) {
+        Book.Source ownTree = new Book.Source() {
+            @Override
+            public <K, V> Optional<Map.Entry<K, V>> first(Sort<K, V> sort, long owner, K key) {
+                boolean isNew = sort.equals(Sorts.PAID) || sort.equals(Sorts.PAID_LINKS);
+                return owner != account || isInVersion1() || (isNew && version() <= Version.THIRD)
+                        ? Optional.empty()
+                        : reader.read(new Query.OfEntries<>(sort, owner, key, 1))
+                                .value()
+                                .flatMap(range -> range.entries().stream().findFirst());
+            }
+        };
+        long timeMillis = own.block().timeMillis();
+        long datedFrom = verifier.lineage()
+                .map(known -> known.firstSecondOf(Version.THIRD + 1))
+                .orElse(0L);
+        return own.value().map(found -> new Book(ownTree, account, found.accessAt(timeMillis), timeMillis, datedFrom));
     }
 
     /** The monthly payments to the account, by payer. */
@@ -240,13 +345,13 @@ public final class Dues {
 
     /** The rents and the claims are read at different blocks. They fit together for each party whose rents are the same before and after. */
     private List<Due> steadily(Sort<ClaimKey, Claim> sort, Supplier<Map<Long, List<Rent>>> readRents) {
-        long month = Months.at(reader.read(new Query.OfAccount(account)).block().timeMillis(), ZoneId.systemDefault());
+        long timeMillis = reader.read(new Query.OfAccount(account)).block().timeMillis();
         var all = new TreeMap<Place, Due>(Place.ORDER);
         Map<Long, List<Rent>> rents = readRents.get();
         Predicate<Long> isWanted = _ -> true;
         for (int reading = 1; ; reading++) {
             Map<Long, List<Rent>> before = rents;
-            Map<Place, Due> dues = read(sort, before, month);
+            Map<Place, Due> dues = read(sort, before, timeMillis);
             Map<Long, List<Rent>> after = reading == MAX_READINGS ? before : readRents.get();
             Set<Long> unsteady = Stream.concat(before.keySet().stream(), after.keySet().stream())
                     .filter(isWanted.and(other -> !Objects.equals(before.get(other), after.get(other))))
@@ -262,7 +367,8 @@ public final class Dues {
         }
     }
 
-    private Map<Place, Due> read(Sort<ClaimKey, Claim> sort, Map<Long, List<Rent>> rents, long month) {
+    private Map<Place, Due> read(Sort<ClaimKey, Claim> sort, Map<Long, List<Rent>> rents, long timeMillis) {
+        long month = Months.at(timeMillis, ZoneId.systemDefault());
         var claims = new ArrayList<Map.Entry<ClaimKey, Claim>>();
         var mandates = new HashMap<ClaimKey, List<Tenancy>>();
         rents.forEach((other, own) -> own.forEach(rent -> {
@@ -299,7 +405,8 @@ public final class Dues {
                             isCreditor ? key.party() : account,
                             key,
                             claim,
-                            named.stream().reduce((first, next) -> first.name().equals(claim.name()) ? first : next)));
+                            named.stream().reduce((first, next) -> first.name().equals(claim.name()) ? first : next),
+ key.isOfRent() && key.month() > Months.latestAt(timeMillis)));
         }
         return dues;
     }
@@ -328,9 +435,7 @@ public final class Dues {
     }
 
     private int version() {
-        return verifier.lineage()
-                .map(known -> known.newest().roster().version())
-                .orElse(Version.newest());
+        return Version1Forms.versionOf(verifier);
     }
 
     /** It has no claims, and shows any account. */

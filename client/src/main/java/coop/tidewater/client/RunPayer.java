@@ -1,6 +1,5 @@
 package coop.tidewater.client;
 
-import coop.tidewater.client.payments.RentByHand;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -82,7 +81,7 @@ public final class RunPayer {
         this.run = run;
     }
 
-    /** The payer's word that a row which looks like a month's rent is not that. */
+    /** The payer's word that the rows which name no debt to their payees are for none. */
     public void payBesideRent() {
         isBesideRent = true;
     }
@@ -152,7 +151,7 @@ public final class RunPayer {
      * The run as the ledger has it, or as it will begin, once it is checked that the rest can be paid.
      *
      * @throws RunRefusedException if the name is bound to other rows, a recipient does not exist, or the funds or a treasury's mandate would run out.
-     *     Or, as <em>mandate exists</em>, if a row of a new run looks like one of the payer's monthly payments, and would not count as that
+     *     Or, as <em>mandate exists</em>, if a row of a new run goes to a creditor and names none of those debts. A treasury's officers have answered that
      */
     public RunRecord check() {
         // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
@@ -164,9 +163,10 @@ public final class RunPayer {
         run = run.asKnown(access.stream().flatMap(Access::runs));
         long approved = access.map(this::approvedCredits).orElse(0L);
         RunRecord record = record();
-        OptionalInt rent = access.isPresent() && record.paidRows() == 0 && !isBesideRent
-                ? RentByHand.rowIn(run, access.get(), account.block().timeMillis())
-                : OptionalInt.empty();
+        boolean isToAsk = record.paidRows() == 0
+                && !isBesideRent
+                && access.filter(own -> !own.board().areOfficers()).isPresent();
+        OptionalInt rent = isToAsk ? Dues.ofAnyAge(client, payer).firstRowBesideDebts(run) : OptionalInt.empty();
         if (rent.isPresent()) {
             throw new RunRefusedException(Verdict.MANDATE_EXISTS, rent.getAsInt(), record, account.block());
         }

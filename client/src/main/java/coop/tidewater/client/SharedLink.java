@@ -1,5 +1,7 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.NewKey;
@@ -185,6 +187,15 @@ public sealed interface SharedLink {
             return amount == 0
                     ? new Operation.Transfer(account, credits, reference)
                     : new Operation.PayRequest(account, credits, reference, madeSecond);
+        }
+
+        /** Empty if it leaves the amount open. */
+        public Optional<Debt> debt() {
+            return amount == 0
+                    ? Optional.empty()
+                    : Optional.of(ClaimCode.in(madeSecond)
+                            .<Debt>map(code -> new Debt.Invoice(account, reference, code.debtor(), code.secret()))
+                            .orElseGet(() -> new Debt.Request(account, reference, amount, madeSecond)));
         }
 
         private static PaymentRequest decode(Decoder in, boolean isDated) {

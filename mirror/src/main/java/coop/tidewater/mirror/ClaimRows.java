@@ -1,5 +1,6 @@
 package coop.tidewater.mirror;
 
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
@@ -93,6 +94,10 @@ final class ClaimRows {
             case Operation.ChangeClaim(long account, ClaimChange change) ->
                 List.of(new Parties(account, change.party()), new Parties(change.party(), account));
             case Operation.Collect rent -> List.of(new Parties(rent.recipient(), rent.payer()));
+            case Operation.PayDebt paid ->
+                List.of(new Parties(
+                        paid.debt().creditor(),
+                        paid.debt() instanceof Debt.Invoice invoice ? invoice.debtor() : paid.payer()));
             case Operation.PayRequest request ->
                 ClaimCode.in(request.madeSecond()).map(code -> new Parties(request.recipient(), code.debtor())).stream()
                         .toList();

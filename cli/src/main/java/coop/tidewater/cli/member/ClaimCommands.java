@@ -1,5 +1,9 @@
 package coop.tidewater.cli.member;
 
+import coop.tidewater.client.payments.Version1Forms;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.claim.Debt;
+import java.util.TreeMap;
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.OutputFile;
@@ -14,7 +18,6 @@ import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.SharedLink;
-import coop.tidewater.client.payments.RentByHand;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
@@ -151,7 +154,8 @@ public final class ClaimCommands {
                     all.stream().filter(due -> due.key().equals(bill.key())).findAny();
             return search.apply(dues.owedTo())
                     .or(() -> search.apply(dues.settled()))
-                    .filter(due -> !due.claim().hasLapsedAt(session.lastReadMillis()));
+                    .filter(due -> Version1Forms.versionOf(session.client().verifier()) > Version.THIRD
+                            || !due.claim().hasLapsedAt(session.lastReadMillis()));
         }
     }
 
@@ -188,125 +192,8 @@ public final class ClaimCommands {
     @Command(
             name = "pay",
             description = "Pay what you owe under a name, a rent's oldest month first. Never more than that is paid.")
-    void pay(
-            @Mixin Party party,
-            @Parameters(paramLabel = CREDITOR) String creditor,
-            @Parameters(paramLabel = NAME) String name,
-            @Parameters(paramLabel = AMOUNT, arity = "0..1", description = "Default: all that is left.") @Nullable
-                    String amount,
-            @Option(
-                            names = "--left",
-                            paramLabel = AMOUNT,
-                            description =
-                                    "With --for: how much is left before this part, if an equal one was paid already. It is safe to repeat.")
-                    @Nullable
-                    String left)
-            throws IOException {
-        if (left != null && (party.treasury == null || amount == null)) {
-            throw new CommandException("--left is for a part that a treasury pays, so it needs an amount and --for");
-        }
-        long recipient = party.acting.wallet().account(creditor);
-        LongFunction<Operation.PayRequest> paying = sum -> new Operation.PayRequest(
-                recipient, sum, ClaimReference.of(PaymentRun.normalised(name)), new ClaimCode(party.own(), 0).asMade());
-        party.acting.perform(session -> {
-            long sum = amount == null
-                    ? leftOf(name, party.dues(session, creditor), session, unfinished(party, paying, session))
-                    : session.unit().parse(amount);
-            // All that is left cannot have been paid, though last month's rent was as much.
-            session.outbox().heedOtherDevices(amount != null);
-            if (!party.acting.isBesideRent()) {
-                try {
-                    requireNotPaidByHand(name, party.dues(session, creditor), session);
-                } catch (CompletionException failure) {
-                    // A bookkeeper may pay, but not read.
-                    if (party.treasury == null || !LedgerException.isDenial(failure)) {
-                        throw failure;
-                    }
-                }
-            }
-            Operation.PayRequest payment = paying.apply(sum);
-            long before = left == null ? 0 : session.unit().parse(left);
-            return party.treasury == null
-                    ? payment
-                    : new Operation.PayFrom(party.own(), payment, amount == null ? sum : before);
-        });
-    }
-
-    /** What an interrupted command meant to pay. If that is done, nothing is left to work it out from. */
-    private static Optional<Long> unfinished(Party party, LongFunction<Operation.PayRequest> paying, Session session) {
-        long signer = party.acting.signersAccount();
-        try {
-            return session.outbox().folder().pending(action -> action.signer() == signer).stream()
-                    .flatMap(action -> switch (action.operation()) {
-                        case Operation.PayRequest own -> Stream.of(own);
-                        case Operation.PayFrom all
-                        when all.left() == all.invoice().amount() -> Stream.of(all.invoice());
-                        default -> Stream.<Operation.PayRequest>empty();
-                    })
-                    .filter(payment -> payment.equals(paying.apply(payment.amount())))
-                    .map(Operation.PayRequest::amount)
-                    .findFirst();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** As before a collection. What bears the rent's own name has gone to it, whether or not its mandate has ended. */
-    private static void requireNotPaidByHand(String name, Dues dues, Session session) {
-        List<Due> months = dues.owedBy().stream()
-                .filter(due -> due.key().isOfRent() && isCalled(name, due))
-                .toList();
-        if (months.isEmpty()) {
-            return;
-        }
-        Due oldest = months.getFirst();
-        var rents = new ArrayList<>(dues.landlords().getOrDefault(oldest.creditor(), List.of()));
-        if (oldest.mandate().isEmpty()) {
-            rents.add(new Tenancy(
-                    oldest.claim().name(), oldest.claim().amount(), oldest.key().month(), false, true));
-        }
-        List<Operation.Collect> all = months.stream()
-                .map(due -> new Operation.Collect(
-                        due.debtor(),
-                        due.claim().name(),
-                        due.creditor(),
-                        due.claim().left(),
-                        due.key().month()))
-                .toList();
-        var byHand =
-                new RentByHand(session.client(), oldest.debtor(), oldest.key().month());
-        byHand.readNewLines();
-        byHand.openReferencesFor(all);
-        for (Operation.Collect month : all) {
-            byHand.lookalikeOf(month, month.month().orElseThrow(), () -> rents).ifPresent(line -> {
-                throw new CommandException(OutboxWords.looksPaid(month, line, session.unit()));
-            });
-        }
-    }
-
-    /** Not of an invoice that is only offered, whose amount the member may never have seen. */
-    private static long leftOf(String name, Dues dues, Session session, Optional<Long> unfinished) {
-        List<Due> owed =
-                dues.owedBy().stream().filter(due -> isCalled(name, due)).toList();
-        if (owed.isEmpty()) {
-            if (unfinished.isPresent() && dues.offered().stream().noneMatch(due -> isCalled(name, due))) {
-                return unfinished.get();
-            }
-            Due offer = called(name, dues.offered().stream(), session).getFirst();
-            throw new CommandException(
-                    "say how much you pay, since you have not accepted it: " + ClaimWords.of(offer, session.unit()));
-        }
-        boolean isRent = owed.stream().anyMatch(due -> due.key().isOfRent());
-        // Of two rents that differ only in spelling, a payment goes to one.
-        Predicate<Due> isExact =
-                due -> due.mandate().filter(rent -> rent.name().equals(name)).isPresent();
-        return owed.stream()
-                .filter(
-                        owed.stream().anyMatch(isExact)
-                                ? isExact
-                                : due -> due.key().isOfRent() == isRent)
-                .mapToLong(due -> due.claim().left())
-                .reduce(0, Math::addExact);
+    void pay(@Mixin Party party, @Mixin ClaimPayment payment) throws IOException {
+        payment.perform(party.acting, party.treasury);
     }
 
     @Command(
@@ -353,22 +240,36 @@ public final class ClaimCommands {
             @Parameters(paramLabel = NAME, description = "The invoice's.") String name,
             @Parameters(paramLabel = AMOUNT, description = "How much of it is then refunded in all.") String amount)
             throws IOException {
-        if (party.change(session -> ClaimChange.refund(
-                party.other(customer),
-                PaymentRun.normalised(name),
-                session.unit().parse(amount)))) {
+        String normal = PaymentRun.normalised(name);
+        long inAll = party.acting.unit().parse(amount);
+        Optional<Claim> before = party.acting.sends() ? refundOf(party, customer, normal) : Optional.empty();
+        if (before.filter(refund -> refund.amount() >= inAll).isPresent()) {
+            Unit unit = party.acting.unit();
+            String words = "nothing was sent, because %s is refunded already, of which %s is still to pay. To refund %s more, give the new total, %s"
+                    .formatted(
+                            unit.format(before.get().amount()),
+                            unit.format(before.get().left()),
+                            unit.format(inAll),
+                            unit.plain(before.get().amount() + inAll));
+            if (before.get().amount() > inAll) {
+                throw new CommandException(words);
+            }
+            party.acting.home().warn(words);
+        } else if (party.change(_ -> ClaimChange.refund(party.other(customer), normal, inAll))) {
             party.acting
                     .home()
                     .say("It is owed, and NOT yet paid. Pay it with 'commons claim pay', under the same name.");
         }
     }
 
-    private static boolean isCalled(String name, Due due) {
-        return PaymentName.same(due.claim().name(), PaymentRun.normalised(name));
+    private static Optional<Claim> refundOf(Party party, String customer, String name) throws IOException {
+        try (Session session = party.acting.open()) {
+            return session.duesOf(party.own()).find(new Debt.Refund(party.other(customer), name));
+        }
     }
 
-    private static List<Due> called(String name, Stream<Due> all, Session session) {
-        List<Due> found = all.filter(due -> isCalled(name, due)).toList();
+    static List<Due> called(String name, Stream<Due> all, Session session) {
+        List<Due> found = all.filter(due -> due.isCalled(PaymentRun.normalised(name))).toList();
         if (found.isEmpty()) {
             throw new CommandException("nothing was sent, because as of " + session.asOf()
                     + " there is no such open claim called \"" + Words.harmless(name) + "\"");
@@ -385,11 +286,15 @@ public final class ClaimCommands {
         try (Session session = online.open()) {
             Dues dues = duesOf(account, online, session);
             if (isOfSettled) {
-                show("Settled", dues.settled(), online, session);
+                List<Due> settled = dues.settled();
+                show("Settled", settled, online, session);
+                show("Refunds of those", refundsOf(settled, dues), online, session);
                 return;
             }
             Dues.Receivables receivables = dues.receivables();
+            List<Due> debts = dues.owedBy();
             Map<Boolean, List<Due>> owed = receivables.owed().stream()
+                    .filter(due -> !due.isAhead())
                     .collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
             show("Owed to it", owed.getOrDefault(true, List.of()), online, session);
             show("Asked of others, and not accepted", owed.getOrDefault(false, List.of()), online, session);
@@ -398,9 +303,25 @@ public final class ClaimCommands {
                     receivables.promised(),
                     online,
                     session);
-            show("Owed by it", dues.owedBy(), online, session);
+            show("Owed by it", debts.stream().filter(due -> !due.isAhead()).toList(), online, session);
+            List<Due> ahead = Stream.concat(receivables.owed().stream(), debts.stream())
+                    .filter(Due::isAhead)
+                    .toList();
+            if (!ahead.isEmpty()) {
+                show("Partly paid ahead, and not owed yet", ahead, online, session);
+            }
             show("Asked of it, by anybody who likes, and not accepted", dues.offered(), online, session);
         }
+    }
+
+    /** The open ones come first, since one may be paid between the two reads. */
+    private static List<Due> refundsOf(List<Due> invoices, Dues seller) {
+        var refunds = new TreeMap<ClaimKey, Due>();
+        Stream.concat(seller.owedBy().stream(), seller.paidBy().stream()).forEach(due -> refunds.put(due.key(), due));
+        return invoices.stream()
+                .filter(due -> due.key().slot() == ClaimKey.INVOICE)
+                .flatMap(due -> Stream.ofNullable(refunds.get(due.key().withSlot(ClaimKey.REFUND))))
+                .toList();
     }
 
     @Command(

@@ -245,7 +245,8 @@ public final class LinkCommands {
                                     "What you agree to pay. If the request has an amount, they must be equal; but an invoice can be paid in parts.")
                     String agreed,
             @Option(names = "--public", description = "Do not seal the reference of a request without an amount.")
-                    boolean isPublic)
+                    boolean isPublic,
+            @Option(names = "--paid", paramLabel = "AMOUNT", description = ClaimPayment.PAID_HELP) @Nullable String paid)
             throws IOException {
         if (!isPublic) {
             acting.sealReference();
@@ -258,7 +259,14 @@ public final class LinkCommands {
                         "the request is for " + session.unit().format(request.amount()));
             }
             acting.home().say(describe(request, session));
-            return treasury.applyTo(request.payment(amount), acting.wallet(), session);
+            if (paid == null) {
+                return treasury.applyTo(request, amount, OptionalLong.empty(), acting, session);
+            }
+            if (ClaimCode.in(request.madeSecond()).isEmpty()) {
+                throw new CommandException("--paid is for a part of an invoice");
+            }
+            acting.statePart();
+            return treasury.applyTo(request, amount, OptionalLong.of(session.unit().parse(paid)), acting, session);
         });
     }
 

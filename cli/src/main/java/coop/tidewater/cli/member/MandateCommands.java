@@ -1,5 +1,9 @@
 package coop.tidewater.cli.member;
 
+import coop.tidewater.cli.sheet.RunReview;
+import coop.tidewater.cli.user.ClaimWords;
+import coop.tidewater.client.Due;
+import java.util.concurrent.CompletionException;
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
@@ -71,50 +75,23 @@ public final class MandateCommands {
         long payer = voting.ward();
         Reading<Account> present = session.read(new Query.OfAccount(payer));
         YearMonth month = Months.named(monthOf(present.block().timeMillis()));
-        if (from.filter(named -> named.isAfter(month)).isPresent()) {
-            return from.get();
-        }
+        YearMonth first = from.filter(named -> named.isAfter(month)).orElse(month);
         boolean stands = present.value()
                 .flatMap(found -> found.accessAt(present.block().timeMillis()).mandate(name))
                 .filter(found -> !found.held())
                 .isPresent();
-        Supplier<Stream<StatementLine>> payments =
-                () -> Statement.of(session.client(), payer, Statement.Period.of(month), present)
-                        .unopenedEntries()
-                        .map(Statement.Entry::line)
-                        .filter(line -> line.flow() == StatementLine.Flow.PAID && line.counterparty() == payee);
         if (stands) {
-            // This may be the repeat of the command that granted it. A new vote could arrive after it is collected and
-            // has ended.
-            voting.acting()
-                    .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
-                            + Words.harmless(name) + "\" already. 'commons mandate cancel' ends it");
-        } else if (!voting.acting().isBesideRent()
-                && payments.get()
-                        .anyMatch(line -> new SealedReferences(session.client(), payer).mayBeCalled(line, name))) {
-            throw new CommandException("nothing was sent, because " + AccountName.of(payee) + " has been paid for \""
-                    + Words.harmless(name) + "\" in " + month
-                    + " already, or for something that this key cannot read. If that was this month's, add --from "
-                    + month.plusMonths(1)
-                    + ". If it was for an earlier one, add --beside-rent");
-        } else if (!voting.acting().isBesideRent()
-                && hasSettledAnEndedRent(
-                        present, name, payee, () -> payments.get().findAny().isPresent())) {
-            throw new CommandException("nothing was sent, because a monthly payment to " + AccountName.of(payee)
-                    + " that has ended is paid for " + month + ". If this one takes its place, add --from "
-                    + month.plusMonths(1) + ". If both are owed, add --beside-rent");
+            if (first.equals(month)) {
+                // This may be the repeat of the command that granted it. A new vote could arrive after it is collected
+                // and has ended.
+                voting.acting()
+                        .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
+                                + Words.harmless(name) + "\" already. 'commons mandate cancel' ends it");
+            }
+        } else if (!voting.acting().isBesideRent()) {
+            new FirstMonth(session, payer, present, name, payee, first).requireUnpaid();
         }
         return from.orElse(month);
-    }
-
-    /** To the ledger, a rent under a new name is another rent. */
-    private static boolean hasSettledAnEndedRent(
-            Reading<Account> present, String name, long payee, BooleanSupplier wasPaid) {
-        long timeMillis = present.block().timeMillis();
-        return present.value()
-                .filter(payer -> payer.collected()
-                        .hasEndedBesides(name, payee, monthOf(timeMillis), payer.accessAt(timeMillis), wasPaid))
-                .isPresent();
     }
 
     @Command(
@@ -153,6 +130,11 @@ public final class MandateCommands {
                                 known.paidRows(),
                                 known.id().rows()));
                     });
+            if (begun.isEmpty()) {
+                var review = new RunReview(session, voting.ward(), sheet, run);
+                review.requireNoRepeats(options.wishFor(sheet).asWell());
+                review.requireNoDebts(voting.acting().isBesideRent());
+            }
             return new Motion.Grant(new Mandate.ForRun(senderOf(voting, session), run.id(), credits));
         });
     }
@@ -192,9 +174,22 @@ public final class MandateCommands {
         });
     }
 
-    @Command(name = "cancel", description = "End a mandate. One officer is enough.")
+    @Command(name = "cancel", description = "End a mandate. A rent's months that have begun stay owed, this one too. One officer is enough.")
     void cancel(@Mixin Voting voting, @Parameters(paramLabel = "NAME") String name) throws IOException {
-        voting.vote(_ -> new Motion.Cancel(PaymentRun.normalised(name)));
+        String normal = PaymentRun.normalised(name);
+        voting.vote(_ -> new Motion.Cancel(normal));
+        if (voting.acting().sends() && !voting.isDryRun()) {
+            try (Session session = voting.acting().open()) {
+                List<Due> owed = session.duesOf(voting.ward()).owedBy().stream()
+                        .filter(due -> due.key().isOfRent() && due.mandate().isEmpty() && due.isCalled(normal))
+                        .toList();
+                if (!owed.isEmpty()) {
+                    voting.acting().home().say("This stays owed:" + ClaimWords.ofOffers(owed, session.unit()));
+                }
+            } catch (CompletionException | CommandException e) {
+                voting.acting().home().warn("it has ended, but no node has shown what stays owed: " + Words.explain(e));
+            }
+        }
     }
 
     @Command(

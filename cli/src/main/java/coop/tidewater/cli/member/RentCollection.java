@@ -93,15 +93,11 @@ record RentCollection(Acting acting, List<String> payers, boolean takesNew) {
                 @Override
                 public void failed(Operation.Collect rent, OutboxException why) {
                     acting.home()
-                            .warn(
-                                    why.reason() instanceof OutboxException.LooksPaid
-                                            ? session.explain(why)
-                                            : "for " + AccountName.of(rent.payer()) + ", " + why.getMessage()
-                                                    + ". It is safe to repeat the command");
+.warn("for " + AccountName.of(rent.payer()) + ", " + why.getMessage() + ". It is safe to repeat the command");
                 }
             };
             session.outbox()
-                    .collect(acting.signersAccount(), acting.key().secret(), payments, acting.isBesideRent(), tally);
+                    .collect(acting.signersAccount(), acting.key().secret(), payments, tally);
             session.keepPosition();
             acting.home()
                     .say(String.format(
@@ -154,7 +150,7 @@ record RentCollection(Acting acting, List<String> payers, boolean takesNew) {
                     .distinct()
                     .toList();
             long uncovered = dues.stream()
-                    .filter(due -> due.key().isOfRent() && due.collection().isEmpty())
+                    .filter(due -> due.key().isOfRent() && !due.isAhead() && due.collection().isEmpty())
                     .count();
             return new Owed(payments, withoutMandate, uncovered, takesNew ? List.of() : unnamed.promised(), asOfMillis);
         }

@@ -16,7 +16,7 @@ public final class RunOptions {
                     + " Operators can read the name, and the rows' references.")
     private @Nullable String name;
 
-    @Option(names = "--as-well", description = "Begin the run though another is unfinished.")
+    @Option(names = "--as-well", description = "Begin the run though another is unfinished, or approve it though rows stand twice or were paid lately.")
     private boolean asWell;
 
     public RunWish wishFor(Sheet sheet) {

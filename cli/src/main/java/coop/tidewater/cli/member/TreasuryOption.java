@@ -1,5 +1,9 @@
 package coop.tidewater.cli.member;
 
+import coop.tidewater.cli.options.Acting;
+import coop.tidewater.client.SharedLink;
+import coop.tidewater.protocol.claim.Debt;
+import java.util.OptionalLong;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
@@ -23,28 +27,31 @@ final class TreasuryOption {
         return treasury != null;
     }
 
-    /** @param payment a transfer or a request */
-    Operation applyTo(Operation payment, Wallet wallet, Session session) {
+    /** A payment by hand is known by its payee, amount and reference. */
+    Operation applyTo(Operation.Transfer payment, Wallet wallet, Session session) {
         if (treasury == null) {
             return payment;
         }
-        if (payment instanceof Operation.Transfer(long recipient, long amount, String reference)) {
-            session.find(new Query.OfCard(recipient), "account " + AccountName.of(recipient));
-            return applyTo(
-                    new Operation.PayRequest(recipient, amount, reference, session.lastReadMillis() / 1000),
-                    wallet,
-                    session);
+        session.find(new Query.OfCard(payment.recipient()), "account " + AccountName.of(payment.recipient()));
+        return new Operation.PayFrom(
+                wallet.account(treasury),
+                new Operation.PayRequest(
+                        payment.recipient(), payment.amount(), payment.reference(), session.lastReadMillis() / 1000));
+    }
+
+    /** @param paid what the payer says is paid of an invoice so far */
+    Operation applyTo(SharedLink.PaymentRequest link, long amount, OptionalLong paid, Acting acting, Session session) {
+        Operation payment = link.payment(amount);
+        if (!(payment instanceof Operation.PayRequest request)) {
+            return applyTo((Operation.Transfer) payment, acting.wallet(), session);
         }
-        long payer = wallet.account(treasury);
-        var request = (Operation.PayRequest) payment;
-        if (ClaimCode.in(request.madeSecond())
-                .filter(code -> code.debtor() != payer)
-                .isPresent()) {
-            throw new CommandException(
-                    "nothing was sent, because a treasury can pay only an invoice that is made out to it."
-                            + " Ask the payee to withdraw this one, and to invoice " + AccountName.of(payer)
-                            + ". A payment by hand would leave it open");
+        if (treasury == null && paid.isEmpty()) {
+            return request;
         }
-        return new Operation.PayFrom(payer, request);
+        long payer = treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
+        Debt debt = link.debt().orElseThrow();
+        return paid.isEmpty() && debt instanceof Debt.Invoice invoice && invoice.debtor() == payer
+                ? new Operation.PayFrom(payer, request)
+                : new Operation.PayDebt(payer, debt, paid.orElse(0), amount, false);
     }
 }

@@ -1,5 +1,9 @@
 package coop.tidewater.cli.options;
 
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.cli.member.RunOptions;
 import coop.tidewater.cli.sheet.EnrolSheet;
 import coop.tidewater.cli.sheet.PaySheet;
@@ -50,16 +54,27 @@ public final class Acting {
     private @Nullable Long again;
 
     @Option(
-            names = "--beside-rent",
-            description = "A payment by hand looks like a monthly payment, but is not that: both are to be paid.")
+            names = {"--beside-debts", "--beside-rent"},
+            description = "It is for none of the rents, invoices and refunds that you owe the payee. Those stay owed.")
     private boolean besideRent;
+
+    @Option(
+            names = "--searched",
+            description = "Where the ledger cannot tell, your word that the statement shows no such payment or refund.")
+    private boolean searched;
 
     private Optional<String> whyNotToSign = Optional.empty();
     private int resealings;
     private boolean sealsReference;
+    private boolean isPartSeen;
 
     public void sealReference() {
         sealsReference = true;
+    }
+
+    /** The member has said what is paid of the debt so far, or pays all that is left. */
+    public void statePart() {
+        isPartSeen = true;
     }
 
     /** The command then succeeds only by an earlier one's action, and else fails with these words. */
@@ -120,7 +135,7 @@ public final class Acting {
         Outbox outbox;
         try (Session session = sending.online().openToSign(Patience.STANDARD)) {
             outbox = session.outbox();
-            Intention intent = intentOf(operation.apply(session), key, session);
+            Intention intent = intentOf(asSearched(operation.apply(session), session.accountOf(key)), key, session);
             if (signOnly) {
                 if (whyNotToSign.isPresent()) {
                     throw new CommandException(whyNotToSign.get());
@@ -165,19 +180,20 @@ public final class Acting {
                                 case CANNOT_TELL ->
                                     switch (done.action().operation()) {
                                         case Operation.Vote _ -> ". Let it begin next month, with --from";
-                                        case Operation.PayFrom _ ->
-                                            ". 'commons claim list' shows what is owed, and 'commons claim pay' with --left pays it. If it is no claim and is unpaid, end its reference with '"
-                                                    + PaymentName.CHECKED + "'";
-                                        case Operation.PayRequest _ ->
-                                            ". If it is unpaid, pay it with 'commons claim pay' if it is a claim, or else with 'commons pay'";
-                                        default ->
-                                            ". 'commons claim list' shows what is owed, and 'commons claim pay' pays it. For something else, end a public reference with '"
-                                                    + PaymentName.CHECKED + "', or give none";
+                                        case Operation.Transfer _, SealedTransfer _ ->
+                                            ". If it is unpaid, give another reference, or none";
+                                        default -> ". If that shows none, add --searched";
                                     };
+                                case PAID_MEANWHILE ->
+                                    ". Nothing was paid now, and " + unit().format(outcome.created().orElseThrow())
+                                            + " of it is paid so far. If you mean to pay this part as well, add --paid "
+                                            + unit().plain(outcome.created().orElseThrow());
                                 case NOT_DUE ->
                                     done.action().operation() instanceof Operation.Transfer
-                                            ? ". That rent has not begun. Pay it once it has, or use another reference for something else"
+                                            ? ". That rent has not begun. Pay ahead with 'commons claim pay --month', or use another reference for something else"
                                             : "";
+                                case CLAIM_EXISTS ->
+                                    done.action().credit().isPresent() ? ". Pay it with 'commons claim pay'" : "";
                                 case MANDATE_EXISTS -> ". To replace it, first end it with 'commons mandate cancel'";
                                 case BANNED -> ". A moderator can lift that with 'commons space remove --lift-ban'";
                                 case UNSEEN_NAME -> ", by --public";
@@ -192,8 +208,10 @@ public final class Acting {
 
     private void noteIfPublic(Action action) {
         if (sealsReference
-                && action.operation() instanceof Operation.Transfer plain
-                && !plain.reference().isEmpty()) {
+                && (action.operation() instanceof Operation.Transfer plain
+                        ? !plain.reference().isEmpty()
+                        : action.operation() instanceof Operation.PayDebt named
+                                && !(named.debt() instanceof Debt.Request))) {
             home().warn(
                             "operators can read this reference: it names a rent, an invoice or an earlier payment that they can read,"
                                     + " or the network is still in version 1");
@@ -203,7 +221,7 @@ public final class Acting {
     private static String howToPayAgain(Operation refused) {
         return ". To pay once more, use 'commons pay' with another reference"
                 + (refused instanceof Operation.PayFrom
-                        ? "; or, for a further part or month of what is still owed, 'commons claim pay' with --left"
+                        ? "; or, for a further part of what is still owed, 'commons claim pay' with --left"
                         : "");
     }
 
@@ -213,7 +231,27 @@ public final class Acting {
                 Intention.of(session.accountOf(key), key.secret(), operation).workedOutAt(readPosition);
         Intention shown = sealsReference ? intent : intent.withPublicReference();
         Intention meant = besideRent ? shown.besideRent() : shown;
-        return again == null ? meant : meant.againAfter(again);
+        Intention stated = isPartSeen ? meant.asSeen() : meant;
+        return again == null ? stated : stated.againAfter(again);
+    }
+
+    private Operation asSearched(Operation operation, long account) {
+        if (!searched) {
+            return operation;
+        }
+        return switch (operation) {
+            case Operation.PayDebt asked -> asked.asSearched();
+            case Operation.PayRequest request
+            when ClaimCode.in(request.madeSecond()).isEmpty() ->
+                Operation.PayDebt.of(account, request.request()).asSearched();
+            case Operation.PayFrom asked
+            when ClaimCode.in(asked.invoice().madeSecond()).isEmpty() ->
+                Operation.PayDebt.of(asked.treasury(), asked.invoice()).asSearched();
+            case Operation.ChangeClaim(long party, ClaimChange change)
+            when change.deed().isRefund() -> new Operation.ChangeClaim(party, change.asSearched());
+            default ->
+                throw new CommandException("--searched is for a link, a treasury's payment or a refund. Pay a rent with --month");
+        };
     }
 
     public interface Finish {

@@ -52,7 +52,7 @@ public final class Sending {
         Sent sent = session.explaining(() -> session.outbox().send(action));
         keep(session, action, sent.receipt());
         // The repeat of a vote or the like, whose command failed, needs its file to see that it is done.
-        if (Intention.isRemembered(action.operation()) || !sent.isEarlier()) {
+        if (Intention.isRemembered(action) || !sent.isEarlier()) {
             close(session.outbox(), sent);
         }
         return sent.receipt().outcome();

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.user;
 
+import java.util.stream.Collectors;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.protocol.Unit;
@@ -13,6 +14,8 @@ import java.util.List;
 
 /** Says in plain words what is owed. */
 public final class ClaimWords {
+    private static final int MAX_OFFERS = 12;
+
     private ClaimWords() {}
 
     static String of(ClaimChange change, Unit unit) {
@@ -53,6 +56,20 @@ public final class ClaimWords {
                     case ACCEPTED -> "";
                     case DECLINED -> ", declined";
                 };
+    }
+
+    /** A line for each, with the command that pays it. */
+    public static String ofOffers(List<Due> offers, Unit unit) {
+        String lines = offers.stream()
+                .limit(MAX_OFFERS)
+                .map(due -> "\n  %s\n    commons claim pay %s '%s'%s"
+                        .formatted(
+                                of(due, unit),
+                                partyOf(due.creditor()),
+                                Words.harmless(due.claim().name()).replace("'", "'\\''"),
+                                due.key().isOfRent() ? " --month " + Months.named(due.key().month()) : ""))
+                .collect(Collectors.joining());
+        return lines + (offers.size() > MAX_OFFERS ? "\n  'commons claim list' shows the rest." : "");
     }
 
     public static String partyOf(long party) {

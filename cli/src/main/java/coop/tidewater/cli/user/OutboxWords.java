@@ -1,5 +1,7 @@
 package coop.tidewater.cli.user;
 
+import coop.tidewater.client.Due;
+import java.util.List;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.outbox.OutboxException;
@@ -62,12 +64,10 @@ public record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
                 "nothing was signed, because an earlier command's vote is done:\n  "
                         + Words.of(earlier.action(), earlier.receipt(), unit.get())
                         + "\nBy the newest answer, that mandate needs more votes, or has ended. Repeating the command checks the month again, and votes anew.";
-            case OutboxException.LooksLikeRent(Mandate.Monthly rent) ->
-                "nothing was signed, because this looks like your monthly payment \"" + Words.harmless(rent.name())
-                        + "\", but would not count as this month's. To pay that, if it is due, use 'commons mandate collect'"
-                        + " with your own account. For any other payment, add --beside-rent";
-            case OutboxException.LooksPaid(Operation.Collect rent, StatementLine line) ->
-                looksPaid(rent, line, unit.get());
+            case OutboxException.LooksLikeRent(List<Due> offers) ->
+                "nothing was signed, because it may be for something that you owe them, and would not count as that."
+                        + ClaimWords.ofOffers(offers, unit.get())
+                        + "\nIf it is for none of these, add --beside-debts";
             case OutboxException.Unanswered(Action action) ->
                 cause + "\nIt may still be done. To finish it, and get its receipt:" + sending(action)
                         + (action.operation().kind().retry() == Retry.SETS
@@ -84,14 +84,5 @@ public record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
 
     private String sending(Action action) {
         return "\n  commons send " + folder.fileOf(action);
-    }
-
-    public static String looksPaid(Operation.Collect rent, StatementLine line, Unit unit) {
-        return "nothing was signed, because " + AccountName.of(rent.payer()) + " paid "
-                + unit.format(line.amount())
-                + " on " + Words.time(line.timeMillis()) + ", at position " + line.position()
-                + ". If that was \""
-                + Words.harmless(rent.name())
-                + "\", this would take it a second time. If not, add --beside-rent";
     }
 }

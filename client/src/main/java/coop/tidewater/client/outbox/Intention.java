@@ -1,5 +1,6 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.payments.EqualPayments;
 import coop.tidewater.client.Cards;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -37,8 +38,9 @@ import java.util.function.Predicate;
  *
  * @param again the position of an equal action that the member knows of, after which one more is meant
  * @param readPosition that of the read from which the operation was worked out, or 0
- * @param isBesideRent the member's word that a payment which looks like a month's rent is not that
+ * @param isBesideRent the member's word that a payment is for none of the debts to its payee
  * @param isPublic a transfer's reference is not to be sealed
+ * @param isPartSeen the member has seen what a {@link Operation.PayDebt} says is paid so far
  */
 public record Intention(
         long account,
@@ -47,45 +49,55 @@ public record Intention(
         OptionalLong again,
         long readPosition,
         boolean isBesideRent,
-        boolean isPublic) {
+        boolean isPublic,
+ boolean isPartSeen) {
     public static Intention of(long account, SigningKey key, Operation operation) {
-        return new Intention(account, key, operation, OptionalLong.empty(), 0, false, false);
+        return new Intention(account, key, operation, OptionalLong.empty(), 0, false, false, false);
     }
 
     /** The same once more. This is as safe to repeat, since the action at that position is then no longer the last. */
     public Intention againAfter(long position) {
-        return new Intention(account, key, operation, OptionalLong.of(position), readPosition, isBesideRent, isPublic);
+        return new Intention(account, key, operation, OptionalLong.of(position), readPosition, isBesideRent, isPublic, isPartSeen);
     }
 
     public Intention workedOutAt(long position) {
-        return new Intention(account, key, operation, again, position, isBesideRent, isPublic);
+        return new Intention(account, key, operation, again, position, isBesideRent, isPublic, isPartSeen);
     }
 
-    /** Both are meant: the rent, and the payment by hand that looks like it. */
+    /** The payment is for something else than the rents, invoices and refunds that the member owes its payee. */
     public Intention besideRent() {
-        return new Intention(account, key, operation, again, readPosition, true, isPublic);
+        return new Intention(account, key, operation, again, readPosition, true, isPublic, isPartSeen);
     }
 
     /** Operators can then read it for ever, and so can a payee's program that has no key. */
     public Intention withPublicReference() {
-        return new Intention(account, key, operation, again, readPosition, isBesideRent, true);
+        return new Intention(account, key, operation, again, readPosition, isBesideRent, true, isPartSeen);
+    }
+
+    /** An equal part that the debt already shows is then no reason to ask. Never say so of what a program has just read by itself. */
+    public Intention asSeen() {
+        return new Intention(account, key, operation, again, readPosition, isBesideRent, isPublic, true);
     }
 
     /** Whether the folder keeps such an action for good. */
-    public static boolean isRemembered(Operation operation) {
-        return retryOf(operation) == Retry.ADDS || operation instanceof Operation.Enrol;
+    public static boolean isRemembered(Action action) {
+        return isRemembered(action.signer(), action.operation());
+    }
+
+    private static boolean isRemembered(long signer, Operation operation) {
+        return retryOf(signer, operation) == Retry.ADDS || operation instanceof Operation.Enrol;
     }
 
     public static boolean asksFor(Action action, Operation operation) {
-        return areAlike(action.operation(), operation);
+        return areAlike(action.signer(), action.operation(), operation);
     }
 
-    static boolean areAlike(Operation one, Operation other) {
-        return Arrays.equals(essenceOf(one), essenceOf(other));
+    static boolean areAlike(long signer, Operation one, Operation other) {
+        return Arrays.equals(essenceOf(signer, one), essenceOf(signer, other));
     }
 
     /** Without what differs each time that the same is asked for. Files are named by it, so it must never change. */
-    static byte[] essenceOf(Operation operation) {
+    static byte[] essenceOf(long signer, Operation operation) {
         var out = new Encoder();
         Operation meant = switch (operation) {
             // Its ciphertext differs each time, so the folder gives its mark for a salt. Version 2 sent the mark as
@@ -99,6 +111,8 @@ public record Intention(
                         post.space(), Arrays.copyOfRange(post.body(), Post.SALT_BYTES, post.body().length));
             // The ledger knows nothing of a request that was paid by a plain transfer, as all were in version 1.
             case Operation.PayRequest request -> request.transfer();
+            // A repeat reads what the first has paid, and may come to the next part or month.
+            case Operation.PayDebt own when own.payer() == signer -> EqualPayments.transferOf(own);
             // Its keys and the versions that it expects tell it from another.
             case WriteRecords sealed when sealed.turn().isPresent() -> sealed.withValues(_ -> new byte[0], 0);
             case Operation.Erase erase -> new Operation.Erase(erase.post());
@@ -111,20 +125,21 @@ public record Intention(
     }
 
     Retry retry() {
-        return retryOf(operation);
+        return retryOf(account, operation);
     }
 
     /** A request that equals a paid one may be next month's, so the old receipt must not answer it. */
-    private static Retry retryOf(Operation operation) {
+    private static Retry retryOf(long signer, Operation operation) {
         return switch (operation) {
             case Operation.PayRequest _ -> Retry.ADDS;
+            case Operation.PayDebt own when own.payer() == signer -> Retry.ADDS;
             case WriteRecords writing when writing.fee().isEmpty() -> Retry.SETS;
             default -> operation.kind().retry();
         };
     }
 
     boolean isRemembered() {
-        return isRemembered(operation);
+        return isRemembered(account, operation);
     }
 
     /** Each of an account's keys has a vote of its own, and a change of key replaces the one that signs it. */

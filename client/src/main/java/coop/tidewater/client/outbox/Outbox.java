@@ -1,5 +1,6 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.payments.PaymentPlan;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
@@ -10,7 +11,6 @@ import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.closed.ClosedSpace;
 import coop.tidewater.client.payments.EqualPayments;
 import coop.tidewater.client.payments.PublicNames;
-import coop.tidewater.client.payments.RentByHand;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -51,7 +51,8 @@ import org.jspecify.annotations.Nullable;
  * Signs and sends a member's actions, and keeps each in a folder from before it is sent. Nothing tells the repeat of a payment from a
  * new, equal one, so it does not guess: while an equal one is done, or may yet be, it signs no second. Unlike the rest of the client, it blocks.
  *
- * <p>It seals a transfer's reference, unless that is one of the two parties' {@link PublicNames}.
+ * <p>A payment under the name of a debt is signed as a payment of that very debt. One that goes to a creditor and names none is not signed
+ * without the member's word. It seals a transfer's reference, unless that is one of the two parties' {@link PublicNames}.
  *
  * {@snippet :
  * var outbox = new Outbox(client, Path.of("till"));
@@ -61,15 +62,11 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class Outbox {
-    /** For more, one read of the whole list is quicker than one for each. */
-    private static final int FEW_TENANTS = 16;
-
     private final LedgerClient client;
     private final OutboxFolder folder;
     private final Runnable afterReading;
     private volatile boolean heedsOtherDevices;
     private volatile Progress kept;
-    private volatile @Nullable RentByHand paidByHand;
 
     /** A rescue may lower the position. */
     private record Progress(long position, Optional<BlockHeader> lastRestart) {}
@@ -173,18 +170,19 @@ public final class Outbox {
     /**
      * Makes any number of monthly payments, hundreds at a time. The ledger makes each once, so the folder keeps none of them, and after
      * any failure it is safe to read what is due and call this again. It stops early if no node answers.
-     *
-     * @param isBesideRent as in {@link Intention}
      */
-    public void collect(
-            long account, SigningKey key, List<Operation.Collect> all, boolean isBesideRent, Collecting listener)
+    public void collect(long account, SigningKey key, List<Operation.Collect> all, Collecting listener)
             throws IOException {
         var member =
                 new Member(folder.network(), account, key, reserveNumbers(account, key, all.size()), client.clock());
-        Map<Operation.Collect, OutboxException> doubts = isBesideRent ? Map.of() : doubtsOf(account, all);
-        doubts.forEach(listener::failed);
-        new Volley(client, member, listener)
-                .send(all.stream().filter(rent -> !doubts.containsKey(rent)).toList());
+        new Volley(client, member, listener).send(all);
+    }
+
+    /** The same. A collection asks nothing, so the flag means nothing. */
+    public void collect(
+            long account, SigningKey key, List<Operation.Collect> all, boolean isBesideRent, Collecting listener)
+            throws IOException {
+        collect(account, key, all, listener);
     }
 
     /** Signs nothing. Gives an earlier action that has set what is asked for, if that still holds. */
@@ -204,7 +202,7 @@ public final class Outbox {
             }
             return sign(intent, newAfter(folder.lastDone(intent.account(), intent.operation()), intent));
         }
-        return sign(intent, intent.operation());
+        return sign(intent, newAfter(Optional.empty(), intent));
     }
 
     /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
@@ -241,7 +239,7 @@ public final class Outbox {
 
     /** The caller's very last step: if it is killed before, its repeat must find the action. */
     public void close(Sent sent) throws IOException {
-        if (Intention.isRemembered(sent.action().operation())) {
+        if (Intention.isRemembered(sent.action())) {
             folder.close(sent.action(), Optional.of(sent).filter(Sent::succeeded));
         } else {
             folder.remove(sent.action());
@@ -274,19 +272,10 @@ public final class Outbox {
 
     private Action sign(Intention intent, Operation operation) throws IOException {
         long number = reserveNumbers(intent.account(), intent.key(), 1);
-        Operation asked = intent.operation() instanceof Operation.PayRequest request
-                        && ClaimCode.in(request.madeSecond()).isEmpty()
-                ? request.transfer()
-                : intent.operation();
-        if (asked instanceof Operation.Transfer transfer && !intent.isBesideRent()) {
-            requireUnmistakable(intent.account(), transfer);
-        }
-        if (asked instanceof Operation.Collect rent && !intent.isBesideRent()) {
-            doubtsOf(intent.account(), List.of(rent)).values().forEach(doubt -> {
-                throw doubt;
-            });
-        }
-        Operation signed = intent.operation() instanceof Operation.Transfer transfer && !intent.isPublic()
+        // A link that is paid once more keeps its plain name.
+        Operation signed = operation instanceof Operation.Transfer transfer
+                        && intent.operation() instanceof Operation.Transfer
+                        && !intent.isPublic()
                 ? sealedUnlessAName(intent.account(), transfer)
                 : operation;
         return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
@@ -296,7 +285,7 @@ public final class Outbox {
     private Operation sealedUnlessAName(long payer, Operation.Transfer transfer) throws IOException {
         Optional<List<Long>> otherNames = transfer.reference().isEmpty()
                 ? Optional.empty()
-                : PublicNames.besides(client, payer, transfer.recipient(), transfer.reference());
+                : PublicNames.besides(client, payer, transfer.recipient(), transfer.amount(), transfer.reference());
         if (otherNames.isEmpty()) {
             return transfer;
         }
@@ -306,119 +295,14 @@ public final class Outbox {
                 .seal(transfer.recipient(), transfer.amount(), opening, otherNames.get());
     }
 
-    /** Those of the collections that may have been paid by hand. */
-    private Map<Operation.Collect, OutboxException> doubtsOf(long signer, List<Operation.Collect> all) {
-        long present = Months.at(client.clock().newestBlockMillis(), ZoneOffset.UTC);
-        long firstMonth = all.stream()
-                .mapToLong(rent -> rent.month().orElse(present))
-                .min()
-                .orElse(present);
-        RentByHand known = paidByHand;
-        if (known == null || !known.isFor(signer, firstMonth)) {
-            known = new RentByHand(client, signer, firstMonth);
-            paidByHand = known;
-        }
-        known.readNewLines();
-        known.openReferencesFor(all);
-        Dues dues = Dues.ofAnyAge(client, signer);
-        var tenants = new HashMap<Long, List<Tenancy>>(
-                all.size() > FEW_TENANTS && !Version1Forms.isInVersion1(client.verifier()) ? dues.tenants() : Map.of());
-        var doubts = new HashMap<Operation.Collect, OutboxException>();
-        for (Operation.Collect rent : all) {
-            Supplier<List<Tenancy>> between = () -> signer == rent.payer()
-                    ? dues.landlords().getOrDefault(rent.recipient(), List.of())
-                    : tenants.computeIfAbsent(
-                            rent.payer(), payer -> dues.with(payer).tenants().getOrDefault(payer, List.of()));
-            known.lookalikeOf(rent, rent.month().orElse(present), between)
-                    .ifPresent(
-                            line -> doubts.put(rent, new OutboxException(new OutboxException.LooksPaid(rent, line))));
-        }
-        return doubts;
-    }
-
-    private void requireUnmistakable(long payer, Operation.Transfer transfer) {
-        Reading<Account> own = client.readNewest(new Query.OfAccount(payer)).join();
-        long timeMillis = own.block().timeMillis();
-        own.value()
-                .flatMap(found -> RentByHand.mistakenFor(
-                        transfer, found.accessAt(timeMillis), timeMillis, ZoneId.systemDefault()))
-                .ifPresent(rent -> {
-                    throw new OutboxException(new OutboxException.LooksLikeRent(rent));
-                });
-    }
-
-    /**
-     * What to sign, once it is checked that the intent knows of the newest equal action. A call that has made an action cannot name it,
-     * so no repeat of that call passes here. The ledger pays a request once, so one that is meant once more goes as a plain transfer.
-     */
     private Operation newAfter(Optional<Sent> last, Intention intent) {
-        Operation operation = intent.operation();
-        Optional<StatementLine> paid = Optional.empty();
-        if (operation instanceof Operation.PayRequest request
-                && ClaimCode.in(request.madeSecond()).isEmpty()) {
-            boolean isUnguarded =
-                    (last.isPresent() || intent.again().isPresent()) && wouldBeRefused(request, intent.account());
-            if (last.isEmpty()) {
-                paid = Version1Forms.paymentOf(request, intent.account(), client);
-            } else if (isUnguarded) {
-                paid = paidElsewhereAfter(last.get().receipt(), request, intent.account());
-            }
-            operation = isUnguarded ? request.transfer() : Version1Forms.searched(request, client.verifier());
-        }
-        if (paid.isEmpty()
-                && heedsOtherDevices
-                && EqualPayments.termsOf(operation).isPresent()) {
-            paid = transferredElsewhere(
-                    last.map(own -> own.receipt().position()).orElse(0L), operation, intent);
-        }
-        if (paid.isPresent()) {
-            if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
-                throw new OutboxException(new OutboxException.PaidBefore(paid.get()));
-            }
-        } else if (last.isPresent()) {
-            if (!intent.knowsOf(last.get())) {
-                throw new OutboxException(new OutboxException.DoneBefore(last.get()));
-            }
-        } else if (intent.again().isPresent() && intent.isRemembered()) {
-            throw new OutboxException(
-                    new OutboxException.NothingToRepeat(intent.again().getAsLong()));
+        client.readAs(intent.account(), intent.key());
+        PaymentPlan plan = PaymentPlan.of(client, intent.account(), intent.operation(), intent.isPartSeen());
+        Operation operation = new Repeats(client, folder, intent, plan).after(last, heedsOtherDevices);
+        if (!plan.undecided().isEmpty() && !intent.isBesideRent()) {
+            throw new OutboxException(new OutboxException.LooksLikeRent(plan.undecided()));
         }
         return operation;
-    }
-
-    private boolean wouldBeRefused(Operation.PayRequest request, long payer) {
-        var entry = new Query.OfEntry<>(Sorts.REQUESTS, payer, PaidRequests.markOf(request));
-        var summary = new Query.OfEntry<>(Sorts.REQUESTS_SUMMARY, payer, true);
-        if (client.verifier().lineage().isEmpty()) {
-            client.readNewest(new Query.OfAccount(payer)).join(); // It tells the network's version.
-        }
-        return Version1Forms.isInVersion1(client.verifier())
-                || client.readNewest(entry).join().value().isPresent()
-                || client.readNewest(summary)
-                        .join()
-                        .value()
-                        .orElse(PaidRequests.NONE)
-                        .mayHaveForgotten(request);
-    }
-
-    private Optional<StatementLine> paidElsewhereAfter(Receipt own, Operation.PayRequest request, long payer) {
-        return new EqualPayments(
-                        client,
-                        payer,
-                        client.readNewest(new Query.OfAccount(payer)).join())
-                .newestSince(own.block().header().timeMillis(), request.transfer())
-                .filter(line -> line.position() > own.position());
-    }
-
-    private Optional<StatementLine> transferredElsewhere(long after, Operation toSign, Intention intent) {
-        client.member(intent.account(), intent.key()).join(); // It explains a key that is not the account's.
-        Reading<Account> own =
-                client.readNewest(new Query.OfAccount(intent.account())).join();
-        try {
-            return new EqualPayments(client, intent.account(), own).recentTwinOf(toSign, after, folder::openingOf);
-        } catch (CompletionException noStatement) {
-            return Optional.empty(); // Payments must go on while history is being mended.
-        }
     }
 
     private Sent sendInPlaceOf(List<Action> spent, Action own, Intention intent) throws IOException {

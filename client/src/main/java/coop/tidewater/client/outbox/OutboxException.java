@@ -1,5 +1,7 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.Due;
+import java.util.List;
 import coop.tidewater.client.Fate;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
@@ -31,11 +33,8 @@ public final class OutboxException extends RuntimeException {
     /** Nothing was signed, since an equal vote was done after the caller looked, and its mandate is not in force. */
     public record VotedMeanwhile(Sent earlier) implements Reason {}
 
-    /** Nothing was signed, since it looks like this month's payment under that mandate, and would not count as that. */
-    public record LooksLikeRent(Mandate.Monthly rent) implements Reason {}
-
-    /** Nothing was signed, since that line may be this rent, paid by hand. {@link Intention#besideRent} says that it is not. */
-    public record LooksPaid(Operation.Collect rent, StatementLine line) implements Reason {}
+    /** Nothing was signed, since the payer owes the payee these, and the payment names none. Pay one, or say {@link Intention#besideRent}. */
+    public record LooksLikeRent(List<Due> offers) implements Reason {}
 
     /** No node gave a receipt, and the action may still be done. */
     public record Unanswered(Action action) implements Reason {}
@@ -69,10 +68,7 @@ public final class OutboxException extends RuntimeException {
             case StillOpen _, EarlierUnknown _ -> "an equal action was signed before, and may be done";
             case NothingToRepeat(long position) -> "the folder has no equal action at position " + position;
             case VotedMeanwhile _ -> "an equal vote was done meanwhile";
-            case LooksLikeRent _ ->
-                "it looks like a monthly payment: collect that, or say that this is beside the rent";
-            case LooksPaid(Operation.Collect _, StatementLine line) ->
-                "the payment at position " + line.position() + " may have been this rent";
+            case LooksLikeRent _ -> "it may be for a debt to that payee: pay that by name, or say that this is beside it";
             case Unanswered _ -> "no node gave a receipt, and the action may still be done";
             case NumberUsed _ -> "its number is already used, and nothing shows whether by this action";
             case NeverApplied _ -> "it can no longer take a position";

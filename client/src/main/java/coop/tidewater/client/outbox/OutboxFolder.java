@@ -298,7 +298,7 @@ public record OutboxFolder(Path path, Hash network) {
     }
 
     boolean asksFor(Action action, Operation operation) {
-        return Intention.areAlike(meaningOf(action.operation()), meaningOf(operation));
+        return Intention.areAlike(action.signer(), meaningOf(action.operation()), meaningOf(operation));
     }
 
     private Operation meaningOf(Operation operation) {
@@ -316,7 +316,7 @@ public record OutboxFolder(Path path, Hash network) {
     }
 
     private Path lastDoneFile(long account, Operation operation) {
-        Hash asked = Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(meaningOf(operation))));
+        Hash asked = Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(account, meaningOf(operation))));
         return path.resolve(CLOSED).resolve(account + "-" + asked + ".last");
     }
 

@@ -1,5 +1,7 @@
 package coop.tidewater.client.payments;
 
+import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.SealedReferences;
@@ -35,7 +37,7 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
      * @param sealedHere opens what the asker has sealed, even if that has been erased
      */
     public Optional<StatementLine> recentTwinOf(
-            Operation wish, long after, Function<Operation, Optional<Opening>> sealedHere) {
+            Operation wish, long after, PaymentPlan plan, Function<Operation, Optional<Opening>> sealedHere) {
         Operation.Transfer terms = termsOf(wish).orElseThrow();
         Predicate<Operation> isTwin = earlier -> earlier instanceof SealedTransfer
                 ? sealedHere
@@ -48,22 +50,37 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
                 .takeWhile(line -> line.position() > after)
                 .filter(line -> mayPay(line, terms)
                         && client.entryAt(line.position()).join().transaction() instanceof Action action
-                        && isTwin.test(action.operation()))
+                        && isTwin.test(action.operation())
+ && plan.mayRepeat(action.operation(), line.timeMillis()))
                 .findFirst();
     }
 
-    /** Of a transfer or a request, if it has a reference. */
+    /** Of a payment that has a reference, but for a collection and a sealed one. */
     public static Optional<Operation.Transfer> termsOf(Operation operation) {
-        return (operation instanceof Operation.PayRequest request ? request.transfer() : operation)
-                                instanceof Operation.Transfer terms
-                        && !terms.reference().isEmpty()
-                ? Optional.of(terms)
-                : Optional.empty();
+        Optional<Operation.Transfer> terms = switch (operation) {
+            case Operation.Transfer transfer -> Optional.of(transfer);
+            case Operation.PayRequest request -> Optional.of(request.transfer());
+            case Operation.PayFrom asked -> Optional.of(asked.invoice().transfer());
+            case Operation.PayDebt asked -> Optional.of(transferOf(asked));
+            default -> Optional.empty();
+        };
+        return terms.filter(found -> !found.reference().isEmpty());
     }
 
+    /** The transfer that asks for the same by its name. */
+    public static Operation.Transfer transferOf(Operation.PayDebt asked) {
+        return new Operation.Transfer(
+                asked.debt().creditor(), asked.amount(), ClaimReference.of(asked.debt().name()));
+    }
+
+    /** The ledger itself then refuses a repeat. */
     private static boolean leavesAMark(Operation operation) {
-        return operation instanceof Operation.PayRequest request
-                && ClaimCode.in(request.madeSecond()).isEmpty();
+        return switch (operation) {
+            case Operation.PayRequest request -> ClaimCode.in(request.madeSecond()).isEmpty();
+            case Operation.PayFrom asked -> leavesAMark(asked.invoice());
+            case Operation.PayDebt asked -> asked.debt() instanceof Debt.Request;
+            default -> false;
+        };
     }
 
     private Stream<StatementLine> linesSince(long fromMillis) {
@@ -76,6 +93,7 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
         return line.flow() == StatementLine.Flow.PAID
                 && line.counterparty() == terms.recipient()
                 && line.amount() == terms.amount()
-                && new SealedReferences(client, payer).mayBeCalled(line, terms.reference());
+                && (PaymentName.same(ClaimReference.of(line.reference()), terms.reference())
+                        || new SealedReferences(client, payer).mayBeCalled(line, terms.reference()));
     }
 }

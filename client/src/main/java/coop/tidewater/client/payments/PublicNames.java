@@ -1,5 +1,10 @@
 package coop.tidewater.client.payments;
 
+import coop.tidewater.protocol.claim.Book;
+import coop.tidewater.client.Due;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.claim.Claim;
+import java.util.Comparator;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Reading;
@@ -20,7 +25,7 @@ import java.util.stream.Stream;
 
 /** Tells the references that must not be sealed: the ledger counts a payment for a rent or an invoice only by its plain name. It blocks. */
 public final class PublicNames {
-    /** An invoice that is paid has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
+    /** An invoice that was paid before version 4 has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
     private static final int SEARCHED_LINES = 1_000;
 
     private PublicNames() {}
@@ -30,12 +35,12 @@ public final class PublicNames {
      *
      * @return empty if the text is on the ledger already, as a name between these two, or if the network is of version 1
      */
-    public static Optional<List<Long>> besides(LedgerClient client, long payer, long recipient, String reference) {
+    public static Optional<List<Long>> besides(LedgerClient client, long payer, long recipient, long amount, String reference) {
         Reading<Account> reading = client.readNewest(new Query.OfAccount(payer)).join();
         if (Version1Forms.isInVersion1(client.verifier())) {
             return Optional.empty();
         }
-        List<Long> marks = namesOf(client, payer, reading, recipient).stream()
+        List<Long> marks = namesOf(client, payer, reading, recipient, amount).stream()
                 .map(ClaimKey::markOf)
                 .distinct()
                 .toList();
@@ -61,7 +66,7 @@ public final class PublicNames {
     }
 
     /** It reads them all, since asking for one name's hash would let a node guess it. */
-    private static List<String> namesOf(LedgerClient client, long payer, Reading<Account> reading, long recipient) {
+    private static List<String> namesOf(LedgerClient client, long payer, Reading<Account> reading, long recipient, long amount) {
         Account own = reading.value().orElseThrow();
         var names = new ArrayList<String>();
         own.accessAt(reading.block().timeMillis())
@@ -74,6 +79,10 @@ public final class PublicNames {
             Dues dues = Dues.ofAnyAge(client, payer).with(recipient);
             dues.offered().forEach(due -> names.add(due.claim().name()));
             dues.owedBy().forEach(due -> names.add(due.claim().name()));
+            dues.paidBy().stream()
+                    .filter(due -> Book.mustBeListed(due.key(), due.claim(), amount, reading.block().timeMillis()))
+                    .sorted(Comparator.comparingLong((Due due) -> due.claim().day()).reversed())
+                    .forEach(due -> names.add(due.claim().name()));
         }
         try {
             Statement.unopened(client, payer)

@@ -1,5 +1,7 @@
 package coop.tidewater.client.payments;
 
+import coop.tidewater.protocol.claim.Debt;
+import java.util.function.LongPredicate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Verifier;
@@ -32,12 +34,12 @@ public final class Version1Forms {
         if (ClaimCode.in(request.madeSecond()).isPresent()
                 || client.verifier()
                         .lineage()
-                        .filter(known -> isAfterVersion1(request, known))
+                        .filter(known -> isAfterVersion1(request.madeSecond(), known))
                         .isPresent()) {
             return Optional.empty();
         }
         Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
-        if (isAfterVersion1(request, client.verifier().lineage().orElseThrow())) {
+        if (isAfterVersion1(request.madeSecond(), client.verifier().lineage().orElseThrow())) {
             return Optional.empty();
         }
         if (isInVersion1(client.verifier())) {
@@ -50,19 +52,25 @@ public final class Version1Forms {
     }
 
     /** What to sign once {@link #paymentOf} has been heeded. From version 3 on, the ledger pays an old request in no other form. */
-    public static Operation.PayRequest searched(Operation.PayRequest request, Verifier verifier) {
-        boolean needsTheWord = verifier.lineage()
-                .filter(known -> known.newest().roster().version() >= Version.THIRD && !isAfterVersion1(request, known))
+    public static Operation searched(Operation payment, Verifier verifier) {
+        LongPredicate needsTheWord = madeSecond -> verifier.lineage()
+                .filter(known -> known.newest().roster().version() >= Version.THIRD && !isAfterVersion1(madeSecond, known))
                 .isPresent();
-        return needsTheWord ? request.asSearched() : request;
+        return switch (payment) {
+            case Operation.PayRequest request when needsTheWord.test(request.madeSecond()) -> request.asSearched();
+            case Operation.PayDebt asked
+            when asked.debt() instanceof Debt.Request request && needsTheWord.test(request.madeSecond()) ->
+                asked.asSearched();
+            default -> payment;
+        };
     }
 
-    private static boolean isAfterVersion1(Operation.PayRequest request, Lineage known) {
+    private static boolean isAfterVersion1(long madeSecond, Lineage known) {
         return known.genesis().roster().version() > Version.FIRST
                 || known.changes().stream()
                         .anyMatch(change -> change.next().version() > Version.FIRST
                                 && change.lastBlock().header().timeMillis() / 1000 + SLACK_SECONDS
-                                        < request.madeSecond());
+                                        < madeSecond);
     }
 
     public static Operation ifNeeded(Operation operation, Verifier verifier) {
@@ -83,19 +91,14 @@ public final class Version1Forms {
         return isInVersion1(verifier) ? run.withoutReferences() : run;
     }
 
-    /** For a position that the verifier has reached. */
-    static boolean isOfVersion1(long position, Verifier verifier) {
+    /** Of the newest epoch that the verifier knows. */
+    public static int versionOf(Verifier verifier) {
         return verifier.lineage()
-                .filter(known -> known.genesis().roster().version() == Version.FIRST
-                        && known.changes().stream()
-                                .noneMatch(change -> change.next().version() > Version.FIRST
-                                        && change.lastBlock().header().position() < position))
-                .isPresent();
+                .map(known -> known.newest().roster().version())
+                .orElse(Version.newest());
     }
 
     public static boolean isInVersion1(Verifier verifier) {
-        return verifier.lineage()
-                .filter(known -> known.newest().roster().version() == Version.FIRST)
-                .isPresent();
+        return versionOf(verifier) == Version.FIRST;
     }
 }

@@ -1,0 +1,131 @@
+package coop.tidewater.client.outbox;
+
+import coop.tidewater.client.Dues;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.payments.EqualPayments;
+import coop.tidewater.client.payments.PaymentPlan;
+import coop.tidewater.client.payments.Version1Forms;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.PaidRequests;
+import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+
+/** Tells whether an action would do once more what is done already, by this folder or by another device. */
+record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, PaymentPlan plan) {
+    /**
+     * What to sign, once it is checked that the intent knows of the newest equal action. A call that has made an action cannot name it,
+     * so no repeat of that call passes here. The ledger pays a request once, so one that is meant once more goes as a plain transfer.
+     */
+    Operation after(Optional<Sent> lastEqual, boolean heedsOtherDevices) {
+        Optional<Sent> last = lastEqual.filter(done -> plan.mayRepeat(
+                done.action().operation(), done.receipt().block().header().timeMillis()));
+        Operation operation = plan.toSign();
+        Optional<StatementLine> paid = Optional.empty();
+        Optional<Operation.PayRequest> link = ownLink();
+        if (link.isPresent()) {
+            Operation.PayRequest request = link.get();
+            boolean isUnguarded = (last.isPresent() || intent.again().isPresent()) && wouldBeRefused(request);
+            if (last.isEmpty()) {
+                paid = Version1Forms.paymentOf(request, intent.account(), client);
+            } else if (isUnguarded) {
+                paid = paidElsewhereAfter(last.get().receipt(), request);
+            }
+            operation = isUnguarded ? request.transfer() : Version1Forms.searched(operation, client.verifier());
+        }
+        if (paid.isEmpty()) {
+            paid = paidElsewhere(last.map(own -> own.receipt().position()).orElse(0L), operation, heedsOtherDevices);
+        }
+        if (paid.isPresent()) {
+            if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
+                throw new OutboxException(new OutboxException.PaidBefore(paid.get()));
+            }
+        } else if (last.isPresent()) {
+            if (!intent.knowsOf(last.get())) {
+                throw new OutboxException(new OutboxException.DoneBefore(last.get()));
+            }
+        } else if (intent.again().isPresent() && intent.isRemembered() && lastEqual.isEmpty()) {
+            throw new OutboxException(
+                    new OutboxException.NothingToRepeat(intent.again().getAsLong()));
+        }
+        return operation;
+    }
+
+    private Optional<Operation.PayRequest> ownLink() {
+        return switch (plan.toSign()) {
+            case Operation.PayRequest request
+            when ClaimCode.in(request.madeSecond()).isEmpty() -> Optional.of(request);
+            case Operation.PayDebt asked
+            when asked.payer() == intent.account() && asked.debt() instanceof Debt.Request ->
+                asked.inVersion3(intent.account()).map(Operation.PayRequest.class::cast);
+            default -> Optional.empty();
+        };
+    }
+
+    private boolean wouldBeRefused(Operation.PayRequest request) {
+        long payer = intent.account();
+        if (Version1Forms.isInVersion1(client.verifier())) {
+            return true;
+        }
+        if (plan.toSign() instanceof Operation.PayDebt asked) {
+            return Dues.ofAnyAge(client, payer).find(asked.debt()).filter(Claim::isOpen).isEmpty();
+        }
+        var entry = new Query.OfEntry<>(Sorts.REQUESTS, payer, request.request().mark());
+        var summary = new Query.OfEntry<>(Sorts.REQUESTS_SUMMARY, payer, true);
+        return client.readNewest(entry).join().value().isPresent()
+                || client.readNewest(summary)
+                        .join()
+                        .value()
+                        .orElse(PaidRequests.NONE)
+                        .mayHaveForgotten(request);
+    }
+
+    private Optional<StatementLine> paidElsewhereAfter(Receipt own, Operation.PayRequest request) {
+        return statementOf(intent.account())
+                .newestSince(own.block().header().timeMillis(), request.transfer())
+                .filter(line -> line.position() > own.position());
+    }
+
+    private Optional<StatementLine> paidElsewhere(long after, Operation toSign, boolean heedsOtherDevices) {
+        if (toSign instanceof Operation.PayDebt asked && asked.payer() != intent.account()) {
+            // No folder knows what other officers have paid, and a late one would begin a vote on the next part.
+            return plan.meant().isPresent() && plan.naming() != PaymentPlan.Naming.PART
+                    ? ofTreasury(asked)
+                    : Optional.empty();
+        }
+        if (!heedsOtherDevices || EqualPayments.termsOf(toSign).isEmpty() || toSign instanceof Operation.PayFrom) {
+            return Optional.empty();
+        }
+        client.member(intent.account(), intent.key()).join(); // It explains a key that is not the account's.
+        EqualPayments own = statementOf(intent.account());
+        try {
+            return own.recentTwinOf(toSign, after, plan, folder::openingOf);
+        } catch (CompletionException noStatement) {
+            return Optional.empty(); // Payments must go on while history is being mended.
+        }
+    }
+
+    private Optional<StatementLine> ofTreasury(Operation.PayDebt asked) {
+        try {
+            return statementOf(asked.payer()).recentTwinOf(asked, 0, plan, _ -> Optional.empty());
+        } catch (CompletionException failure) {
+            if (LedgerException.isDenial(failure)) {
+                return Optional.empty(); // A bookkeeper has read no part either, so the ledger takes only a first one.
+            }
+            throw failure;
+        }
+    }
+
+    private EqualPayments statementOf(long payer) {
+        return new EqualPayments(
+                client, payer, client.readNewest(new Query.OfAccount(payer)).join());
+    }
+}
