@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -337,8 +338,8 @@ public final class SignaturePool {
         trusted.removeIf(this::isOver);
     }
 
-    /** Finds the items that are well-signed actions. */
-    public void screen(List<Item> items, Consumer<List<Item>> wellSigned) {
+    /** Finds the items that are well-signed actions, of a form that may be carried. */
+    public void screen(List<Item> items, Predicate<Action> mayCarry, Consumer<List<Item>> wellSigned) {
         offer(urgent, () -> {
             var readable = new ArrayList<Item>(items.size());
             var actions = new ArrayList<Action>(items.size());
@@ -352,7 +353,7 @@ public final class SignaturePool {
             }
             boolean[] verdicts = Action.verifyAll(actions, network, verifier);
             wellSigned.accept(IntStream.range(0, verdicts.length)
-                    .filter(index -> verdicts[index])
+                    .filter(index -> verdicts[index] && mayCarry.test(actions.get(index)))
                     .mapToObj(readable::get)
                     .toList());
         });

@@ -16,7 +16,7 @@ public final class Stall {
     /** Comes before a block's actions, and says whether it has changed any account. */
     public static boolean putOffDelays(Records records, long lastMillis, long timeMillis) {
         long gapMillis = timeMillis - lastMillis;
-        if (gapMillis <= LONGEST_GAP_MILLIS || !records.isSince(Version.THIRD)) {
+        if (gapMillis <= LONGEST_GAP_MILLIS) {
             return false;
         }
         Records.Array<Account> accounts = records.accounts();

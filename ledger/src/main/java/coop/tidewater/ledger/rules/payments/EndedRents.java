@@ -15,7 +15,7 @@ import java.util.Optional;
  * A rent that ends or is held leaves a claim for each unpaid month that was over by then. Without room for them, one that ends leaves one
  * claim for all. One that is held notes its last month, which its mandate's room covers, and leaves its claims when it ends.
  */
-public record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int version) {
+public record EndedRents(Trees trees, ClaimBook claims, long timeMillis) {
     private record Stopped(Mandate.Monthly rent, long lastMonth) {}
 
     public void accrue(long payer, Access stored, Access changed) {
@@ -23,12 +23,11 @@ public record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int ver
         stored.monthlies()
                 .filter(rent -> endsBesideATwin(rent, stored, changed))
                 .forEach(rent -> claims.setApart(payer, rent));
-        boolean lacksRoom = version >= Version.THIRD
-                && !claims.hasRoom(
-                        payer,
-                        all.stream()
-                                .mapToLong(each -> claims.bytesToAccrue(payer, each.rent, each.lastMonth))
-                                .sum());
+        boolean lacksRoom = !claims.hasRoom(
+                payer,
+                all.stream()
+                        .mapToLong(each -> claims.bytesToAccrue(payer, each.rent, each.lastMonth))
+                        .sum());
         for (Stopped each : all) {
             if (hasTwin(each.rent, stored) && goesOn(each.rent.onHold(), changed)) {
                 claims.noteTwinOwedThrough(payer, each.rent, each.lastMonth);
@@ -102,7 +101,7 @@ public record EndedRents(Trees trees, ClaimBook claims, long timeMillis, int ver
     }
 
     private boolean hasTwin(Mandate.Monthly rent, Access access) {
-        return version >= Version.THIRD && TwinRents.of(rent, access).findAny().isPresent();
+        return TwinRents.of(rent, access).findAny().isPresent();
     }
 
     private static boolean hasEnded(Mandate.Monthly rent, Access access) {

@@ -159,7 +159,7 @@ public final class Meter {
      * It fails a test, but a node goes on from zero, as all the others do.
      */
     public long sum(long held, long more) {
-        if (held + more >= 0 || !records.isSince(Version.THIRD)) {
+        if (held + more >= 0) {
             return held + more;
         }
         String slip = "a rule gave back " + -more + " of a quota, of which only " + held + " was held";
