@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.PaidLink;
+
 import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.ClaimRules;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
@@ -47,6 +50,9 @@ import java.util.stream.Stream;
  * against the {@link TouchRation} and fetched before it is applied. An ordinary payment or post has none, and nor has a halt.
  */
 public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Optional<Space>> spaces, long timeMillis) {
+    /** About so many settled months of one rent. */
+    private static final int MONTHS_ON_RECORD = 14;
+
     /**
      * @param key is worked out only to fetch it, since counting must cost little
      * @param following how many of the entries from there on may be read too
@@ -71,7 +77,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         : ofNamed(signer, transfer).toList();
             case Operation.Publish post ->
                 rolesOf(signer).settle(post.space()) ? List.of() : List.of(moreRoles(signer));
-            case Operation.PayDebt _ -> List.of();
+            case Operation.PayDebt asked -> ofDebt(asked.payer(), asked.debt()).toList();
             case Operation.PayRequest request -> ofPaying(signer, request);
             case Operation.PayFrom(long treasury, Operation.PayRequest invoice, long _) ->
                 all(ofPaying(treasury, invoice).stream(), ofChecked(treasury, invoice));
@@ -83,7 +89,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 all(
                         ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount()))),
                         Stream.concat(
-                                ofAnyClaim(rent.recipient(), rent.payer(), rent.name()),
+                                ofMonth(rent.recipient(), rent.payer(), rent.name()),
                                 Stream.of(at(Sorts.ACCEPTED_TENANTS, signer, rent.payer()))
                                         .filter(_ -> signer == rent.recipient())));
             case Operation.ChangeClaim(long own, ClaimChange change) ->
@@ -160,14 +166,28 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
     private List<Touch> ofPaying(long payer, Operation.PayRequest request) {
         return all(
                 Stream.of(
-                        ofRequest(payer, request),
-                        ofRun(payer, request.reference()),
-                        at(Sorts.REQUESTS_SUMMARY, payer, true)),
+                        ofTerms(payer, request::request),
+                        ofLink(payer, request::request),
+                        ofRun(payer, request.reference())),
                 ofNamed(
                         ClaimCode.in(request.madeSecond())
                                 .map(ClaimCode::debtor)
                                 .orElse(payer),
                         request.transfer()));
+    }
+
+    private Stream<Touch> ofDebt(long payer, Debt debt) {
+        var any = new Operation.Transfer(debt.creditor(), 1);
+        return switch (debt) {
+            case Debt.Request request ->
+                Stream.concat(
+                        Stream.of(ofTerms(payer, () -> request), ofLink(payer, () -> request), ofRun(payer, debt.name())),
+                        ofNamed(payer, request.transfer()));
+            case Debt.Month _ -> Stream.concat(ofRents(payer, List.of(any)), ofMonth(debt.creditor(), payer, debt.name()));
+            case Debt.Invoice invoice ->
+                Stream.concat(ofRents(payer, List.of(any)), ofClaim(debt.creditor(), invoice.debtor(), debt.name()));
+            case Debt.Refund _ -> Stream.concat(ofRents(payer, List.of(any)), ofClaim(debt.creditor(), payer, debt.name()));
+        };
     }
 
     private Stream<Touch> ofChecked(long treasury, Operation.PayRequest request) {
@@ -213,11 +233,12 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
     }
 
     private List<Touch> ofAllClaims(long creditor, long debtor) {
-        return Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
-                .filter(_ ->
-                        accounts.apply(creditor).filter(Account::isCreditor).isPresent())
-                .map(sort -> from(sort, creditor, () -> ClaimKey.firstOf(debtor), SealedTransfer.MAX_NAMES))
-                .toList();
+        return accounts.apply(creditor).filter(Account::isCreditor).isEmpty()
+                ? List.of()
+                : List.of(
+                        from(Sorts.CLAIMS, creditor, () -> ClaimKey.firstOf(debtor), SealedTransfer.MAX_NAMES),
+                        from(Sorts.SETTLED, creditor, () -> ClaimKey.firstOf(debtor), ClaimBook.MAX_ENDED_OF_ONE_PARTY),
+                        from(Sorts.PAID, debtor, () -> ClaimKey.firstOf(creditor), ClaimBook.MAX_ENDED_OF_ONE_PARTY));
     }
 
     private Stream<Touch> ofAnyClaim(long creditor, long debtor, String name) {
@@ -235,14 +256,24 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         }
         return Stream.of(
                         from(Sorts.CLAIMS, creditor, creditors, 1),
-                        from(Sorts.SETTLED, creditor, creditors, ClaimBook.SETTLED_SAMPLE),
+                        from(Sorts.SETTLED, creditor, creditors, 1),
                         from(Sorts.DEBTS, debtor, debtors, 0),
-                        from(Sorts.OFFERS, debtor, debtors, 0))
+                        from(Sorts.OFFERS, debtor, debtors, 0),
+ from(Sorts.PAID, debtor, debtors, MONTHS_ON_RECORD))
                 .limit(
                         found.flatMap(Account::tree).isPresent()
                                         && find(creditor).isPresent()
-                                ? 4
+                                ? 5
                                 : 2);
+    }
+
+    private Stream<Touch> ofMonth(long landlord, long tenant, String name) {
+        return find(landlord).isEmpty() || find(tenant).isEmpty()
+                ? Stream.empty()
+                : Stream.of(
+                        from(Sorts.CLAIMS, landlord, () -> ClaimKey.of(tenant, name, 0), 1),
+                        from(Sorts.DEBTS, tenant, () -> ClaimKey.of(landlord, name, 0), 1),
+                        from(Sorts.PAID, tenant, () -> ClaimKey.of(landlord, name, 0), MONTHS_ON_RECORD));
     }
 
     private Optional<Account> find(long account) {
@@ -263,7 +294,8 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                     Motion.OfClaim _,
                     Motion.OfBylaws _ -> ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
-                Stream.concat(Stream.of(at(Sorts.TENANTS, rent.recipient(), ward)), ofPending(ward));
+                Stream.concat(Stream.of(at(Sorts.TENANTS, rent.recipient(), ward),
+   from(Sorts.PAID, ward, () -> ClaimKey.of(rent.recipient(), rent.name(), 0), MONTHS_ON_RECORD)), ofPending(ward));
             case Motion.Grant _ -> ofPending(ward);
             case Motion.Appoint(Board board) ->
                 Stream.concat(
@@ -308,20 +340,21 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 Stream.of(
                         at(Sorts.TENANTS, rent.recipient(), payer),
                         at(Sorts.ACCEPTED_TENANTS, rent.recipient(), payer)),
-                rent.isDueIn(Months.earliestAt(timeMillis) - 1)
-                        ? ofClaim(rent.recipient(), payer, rent.name())
+                rent.isDueIn(Months.earliestAt(timeMillis))
+                        ? ofMonth(rent.recipient(), payer, rent.name())
                         : Stream.empty());
     }
 
     private Stream<Touch> ofRows(long payer, Operation.PayBatch batch) {
         return batch.rows().stream()
                 .filter(row -> !row.reference().isEmpty())
-                .flatMap(row -> Stream.concat(
-                        Stream.of(ofRequest(
-                                payer,
-                                new Operation.PayRequest(
-                                        row.recipient(), row.amount(), row.reference(), timeMillis / 1000))),
-                        ofAnyClaim(row.recipient(), payer, row.reference())));
+                .flatMap(row -> {
+                    Supplier<Debt.Request> terms =
+                            () -> new Debt.Request(row.recipient(), row.reference(), row.amount(), timeMillis / 1000);
+                    return Stream.concat(
+                            Stream.of(ofTerms(payer, terms)),
+                            ofAnyClaim(row.recipient(), payer, row.reference()));
+                });
     }
 
     @SafeVarargs
@@ -359,11 +392,12 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return new Touch(Sorts.RUNS.owner(payer), () -> Sorts.RUNS.keyBytes(RunRecord.Key.of(name)), 1);
     }
 
-    private static Touch ofRequest(long payer, Operation.PayRequest request) {
-        return new Touch(
-                Sorts.REQUESTS.owner(payer),
-                () -> Sorts.REQUESTS.keyBytes(PaidRequests.markOf(request)),
-                PaidRequests.MIN_ENTRIES);
+    private static Touch ofTerms(long payer, Supplier<Debt.Request> request) {
+        return from(Sorts.REQUESTS, payer, () -> request.get().mark(), 0);
+    }
+
+    private static Touch ofLink(long payer, Supplier<Debt.Request> request) {
+        return from(Sorts.PAID_LINKS, payer, () -> PaidLink.of(request.get()), ClaimBook.SWEPT);
     }
 
     public static <K> Touch at(Sort<K, ?> sort, long owner, K key) {

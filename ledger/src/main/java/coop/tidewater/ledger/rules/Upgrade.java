@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.ledger.rules.payments.DebtsOfVersion3;
+
 import coop.tidewater.ledger.rules.quotas.Meter;
 /**
  * Turns the state that frozen rules have left into one for these, before the actions of the first block after the upgrade. It changes
@@ -11,6 +14,11 @@ import coop.tidewater.ledger.rules.quotas.Meter;
 final class Upgrade {
     private Upgrade() {}
 
-    @SuppressWarnings("UnusedVariable")
-    static void run(Records records, Trees trees, Meter meter, long timeMillis) {}
+    static void run(Records records, Trees trees, Meter meter, BlockContext block) {
+        var debts = new DebtsOfVersion3(records, trees, meter, block);
+        for (long number = 0; number < records.accounts().count(); number++) {
+            Account account = records.accounts().peek(number);
+            debts.convert(number, account);
+        }
+    }
 }

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * The rents that an account has settled for the last month for which it settled any, and for the month before. So it covers both months
+ * What versions 1 to 3 left. The rents that an account had settled for the last month for which it settled any, and for the month before. So it covers both months
  * that can be open at once. It outlives their mandates, so that nothing pays such a month again.
  *
  * @param marks one for each name, recipient and month. Those of earlier versions are a hash of name and recipient together
@@ -105,25 +105,6 @@ public record Collected(long month, List<Long> marks) {
     /** In either month. */
     public boolean hasName(String name, long recipient) {
         return marks.stream().anyMatch(mark -> isOf(mark & ~EARLIER, name, recipient));
-    }
-
-    public boolean hasRoomIn(long settled) {
-        return marksOf(settled).size() < MAX_MARKS_OF_MONTH;
-    }
-
-    /** It is unchanged for a month that is too old, or has no {@linkplain #hasRoomIn room}. */
-    public Collected with(String name, long recipient, long settled) {
-        long mark = markOf(ClaimKey.markOf(name), recipient);
-        if (settled < month - 1 || !hasRoomIn(settled) || marksOf(settled).contains(mark)) {
-            return this;
-        }
-        Stream<Long> kept = settled <= month
-                ? marks.stream()
-                : marksOf(settled - 1).stream().map(old -> old | EARLIER);
-        return new Collected(
-                Math.max(month, settled),
-                Stream.concat(kept, Stream.of(settled < month ? mark | EARLIER : mark))
-                        .toList());
     }
 
     /** With today's mark for each older one that belongs to one of these mandates. Once a mandate has ended, nothing else explains it. */

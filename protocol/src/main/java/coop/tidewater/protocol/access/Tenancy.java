@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.access;
 
+import java.util.function.Predicate;
+
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -33,6 +35,11 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
 
     /** Those that this account pays to that one. */
     public static List<Tenancy> of(Account payer, long recipient) {
+        return of(payer, recipient, _ -> false);
+    }
+
+    /** @param hasSettledTheMonthBefore by the payer's tree. Its record knows only of months that were settled before version 4 */
+    public static List<Tenancy> of(Account payer, long recipient, Predicate<Mandate.Monthly> hasSettledTheMonthBefore) {
         return payer.extended().stream()
                 .flatMap(access -> access.monthlies()
                         .filter(rent -> rent.recipient() == recipient)
@@ -41,7 +48,7 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
                                 rent.amount(),
                                 rent.nextMonth(),
                                 rent.held(),
-                                rent.nextMonth() > 0 && hasBegun(rent, payer.collected(), access))))
+                                rent.nextMonth() > 0 && (hasSettledTheMonthBefore.test(rent) || hasBegun(rent, payer.collected(), access)))))
                 .toList();
     }
 

@@ -32,7 +32,7 @@ public sealed interface PaymentOperations permits Operation {
      */
     record PayDebt(long payer, Debt debt, long paid, long amount, boolean searched) implements Operation {
         static final Kind KIND = new Kind(
-                101,
+                102,
                 in -> new PayDebt(in.varint(), Debt.decode(in), in.varint(), in.varint(), in.flag()),
                 Funding.PAYMENT,
                 Retry.SETS,

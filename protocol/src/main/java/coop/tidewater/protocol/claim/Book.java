@@ -91,6 +91,17 @@ public record Book(Source source, long payer, Access access, long timeMillis, lo
         return Math.max(rent.nextMonth(), Months.latestAt(timeMillis) + 1);
     }
 
+    /**
+     * Whether a sealed transfer of so much must list the name of a debt that has ended. It has room for few names, so an old invoice counts
+     * only for its own amount. The payer's device sees all of them, and seals none of their names.
+     */
+    public static boolean mustBeListed(ClaimKey key, Claim ended, long amount, long timeMillis) {
+        return key.isOfRent()
+                ? key.month() >= Months.earliestAt(timeMillis)
+                : ended.consent() != Claim.Consent.DECLINED
+                        && (!ended.hasLapsedAt(timeMillis) || ended.amount() == amount);
+    }
+
     /** Whether its date is part of what it is. */
     public boolean isDated(Debt.Request request) {
         return request.madeSecond() > 0 && request.madeSecond() >= datedFromSecond;

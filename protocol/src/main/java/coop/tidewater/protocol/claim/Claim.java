@@ -18,7 +18,7 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
     /** 31 December 9999. */
     public static final int LAST_DAY = 2_932_896;
 
-    /** So long after an invoice has ended, its name is free again. */
+    /** So long can a link be paid, and is a settled month on record. Older versions forgot an invoice then. */
     public static final int KEPT_DAYS = 400;
 
     /** The debtor's. An invoice is not owed until it is accepted, though it can be paid. */
@@ -55,7 +55,7 @@ public record Claim(String name, long amount, long paid, long forgiven, Consent 
         return left() > 0 && consent != Consent.DECLINED;
     }
 
-    /** Whether it ended so long ago that it stops no repeat, though a tree may still hold it. */
+    /** Whether it ended more than {@link #KEPT_DAYS} ago. */
     public boolean hasLapsedAt(long timeMillis) {
         return !isOpen() && day + KEPT_DAYS < dayAt(timeMillis);
     }

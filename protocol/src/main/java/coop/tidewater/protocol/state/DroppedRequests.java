@@ -7,26 +7,17 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
- * A Bloom filter of the paid requests, or else rows, whose {@linkplain PaidRequests#markOf marks} had no room. It may hold one that was never
+ * A Bloom filter of the paid requests, or else rows, whose {@linkplain PaidRequests#markOf marks} had no room under version 3. It may hold one that was never
  * paid, but misses none. By calculation it holds one other in 200,000 after 1,000 marks, one in 200 after 3,000, and half after 10,000.
  *
  * @param isComplete otherwise it lacks marks that version 2 dropped
  */
 public record DroppedRequests(boolean isComplete, BitSet bits) {
-    public static final DroppedRequests NONE = new DroppedRequests(true, new BitSet());
-    public static final DroppedRequests OF_VERSION_2 = new DroppedRequests(false, new BitSet());
-
     private static final int BYTES = 4 << 10;
     private static final int BITS_OF_MARK = 8;
 
-    public boolean mayHave(Operation.PayRequest request) {
-        return !bits.isEmpty() && bitsOf(PaidRequests.markOf(request)).allMatch(bits::get);
-    }
-
-    public DroppedRequests with(long mark) {
-        var more = (BitSet) bits.clone();
-        bitsOf(mark).forEach(more::set);
-        return new DroppedRequests(isComplete, more);
+    public boolean mayHave(long mark) {
+        return !isComplete || bitsOf(mark).allMatch(bits::get);
     }
 
     /** A mark is a hash already. Its quarters are the coefficients of a polynomial. */

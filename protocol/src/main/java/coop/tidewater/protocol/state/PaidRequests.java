@@ -5,17 +5,22 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
 /**
- * What an account's tree says of all the requests that it has paid. Without room it forgets an old one for each that is new, and from then
- * on pays none that is as old. So a new request can always be paid, and none twice.
+ * What versions 2 and 3 left in an account's tree about the requests that it paid. Without room they dropped an old one for each that was new.
  *
  * @param completeFromSecond every paid request that was made then or later has its entry
+ * @param count of the entries that its co-op answers for
  */
 public record PaidRequests(long completeFromSecond, long count) {
     public static final PaidRequests NONE = new PaidRequests(0, 0);
-    /** An account remembers so many whatever its co-op has left. */
+    /** So many cost its co-op nothing. */
     public static final int MIN_ENTRIES = 32;
 
-    /** @param byRow a run's row paid it. That stops no other row, since next month's wage may have the same terms */
+    /**
+     * Terms that are paid.
+     *
+     * @param madeSecond it counts for every request on those terms that was made until then
+     * @param byRow only rows of runs have paid them. That stops no other row, since next month's wage may have the same terms
+     */
     public record Entry(long madeSecond, boolean byRow) {
         public static Entry decode(Decoder in) {
             return new Entry(in.varint(), in.flag());
@@ -24,10 +29,6 @@ public record PaidRequests(long completeFromSecond, long count) {
         public void encode(Encoder out) {
             out.varint(madeSecond).flag(byRow);
         }
-    }
-
-    public boolean mayHaveForgotten(Operation.PayRequest request) {
-        return request.madeSecond() < completeFromSecond;
     }
 
     /** The key of its entry. A request without a name is known by its time. */

@@ -53,17 +53,17 @@ public final class Sorts {
             Owner.Kind.ACCOUNT,
             new Format<>(RunRecord.Key::decode, RunRecord.Key::encode),
             new Format<>(RunRecord::decode, RunRecord::encode));
-    /** One entry, about those of the next sort. */
+    /** One entry, about those of the next sort that were made before version 4. */
     public static final Sort<Boolean, PaidRequests> REQUESTS_SUMMARY =
             new Sort<>(5, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(PaidRequests::decode, PaidRequests::encode));
-    /** Those that it has paid, by {@linkplain PaidRequests#markOf mark}. */
+    /** The terms of the rows, and of the requests without a date, that it has paid, by {@linkplain PaidRequests#markOf mark}. */
     public static final Sort<Long, PaidRequests.Entry> REQUESTS = new Sort<>(
             6,
             Owner.Kind.ACCOUNT,
             new Format<>(Decoder::fixed64, (mark, out) -> out.fixed64(mark)),
             new Format<>(PaidRequests.Entry::decode, PaidRequests.Entry::encode));
 
-    /** Once it has had no room for a mark. The key says whether they are those of rows. */
+    /** If it had no room for a mark under version 3. The key says whether they are those of rows. */
     public static final Sort<Boolean, DroppedRequests> DROPPED_REQUESTS = new Sort<>(
             7,
             Owner.Kind.ACCOUNT,

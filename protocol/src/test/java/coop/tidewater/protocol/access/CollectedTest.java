@@ -1,5 +1,6 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.claim.ClaimKey;
 import static coop.tidewater.protocol.access.Collected.Known.SETTLED;
 import static coop.tidewater.protocol.access.Collected.Known.UNKNOWN;
 import static coop.tidewater.protocol.access.Collected.Known.UNSETTLED;
@@ -63,15 +64,23 @@ class CollectedTest {
     @Test
     void bothMonthsThatCanBeOpenAreKnown() {
         Access none = Access.of(KEY);
-        Collected collected =
-                ofVersion2("Rent", 9, MONTH).with("Gas", 8, MONTH + 1).with("Shed", 9, MONTH);
+        long earlier = 1L << 25;
+        var collected = new Collected(
+                MONTH + 1,
+                List.of(
+                        earlier | ofVersion2("Rent", 9, MONTH).marks().getFirst(),
+                        markOfVersion3("Gas", 8),
+                        earlier | markOfVersion3("Shed", 9)));
 
         assertThat(Stream.of("Rent", "shed", "Gas").map(name -> collected.of(name, 9, MONTH, none)))
                 .containsExactly(SETTLED, SETTLED, UNSETTLED);
         assertThat(Stream.of("Rent", "Gas").map(name -> collected.of(name, 8, MONTH + 1, none)))
                 .containsExactly(UNSETTLED, SETTLED);
         assertThat(collected.of("Rent", 9, MONTH - 1, none)).isEqualTo(UNKNOWN);
-        assertThat(collected.with("Gas", 8, MONTH + 3).marks()).hasSize(1);
+    }
+
+    private static long markOfVersion3(String name, long recipient) {
+        return (recipient + 1) << 26 | ClaimKey.markOf(name) >>> 40;
     }
 
     private static Collected ofVersion2(String name, long recipient, long month) {

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.rules.access;
 
+import coop.tidewater.ledger.rules.payments.ClaimBook;
+
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -17,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Lists an account in the trees of those whom its access names: its guardians or officers, and its landlords. */
-public record AccessLists(Trees trees) {
+public record AccessLists(Trees trees, ClaimBook claims) {
     public void update(long number, Optional<Access> stored, Account changed) {
         Access before = stored.orElseGet(() -> Access.of(changed.key()));
         Access after = changed.extended().orElseGet(() -> Access.of(changed.key()));
@@ -30,7 +32,7 @@ public record AccessLists(Trees trees) {
                 rentsIn(before),
                 rentsIn(after),
                 landlord -> trees.of(Sorts.TENANTS, landlord)
-                        .set(number, Optional.of(Tenancy.of(changed, landlord)).filter(rents -> !rents.isEmpty())));
+                        .set(number, Optional.of(claims.tenancies(number, changed, landlord)).filter(rents -> !rents.isEmpty())));
     }
 
     private static Map<Long, List<Mandate.Monthly>> rentsIn(Access access) {

@@ -38,12 +38,14 @@ public final class AccessRules {
     private final Meter meter;
     private final Electorate electorate;
     private final Wards wards;
+    private final ClaimBook claims;
     private final EndedRents endedRents;
     private int settled;
 
     public AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
-        this.endedRents = new EndedRents(trees, claims, electorate.timeMillis());
-        this.lists = new AccessLists(trees);
+        this.endedRents = new EndedRents(claims, electorate.timeMillis());
+        this.lists = new AccessLists(trees, claims);
+        this.claims = claims;
         this.records = records;
         this.trees = trees;
         this.meter = meter;
@@ -132,25 +134,36 @@ public final class AccessRules {
         if (motion instanceof Motion.Grant(Mandate.Monthly rent) && (isClosed(rent.recipient()) || isClosed(ward))) {
             return Verdict.ACCOUNT_CLOSED;
         }
-        return change(signer, ward, voter -> withoutBackdating(ward, voter.vote(ward, motion)));
+        return change(signer, ward, voter -> {
+ Voter.Result result = withoutBackdating(ward, voter.vote(ward, motion));
+ return result.verdict() == Verdict.DONE && motion instanceof Motion.Grant(Mandate.Monthly rent) && hasASettledMonth(ward, rent)
+   ? new Voter.Result(Verdict.NOT_DUE, result.access()) : result;
+});
     }
 
     private boolean isClosed(long account) {
         return records.accounts().get(account).filter(Account::isClosed).isPresent();
     }
 
-    /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
     private Voter.Result withoutBackdating(long ward, Voter.Result result) {
         Access before = electorate.accessOf(ward);
         return new Voter.Result(
                 result.verdict(),
-                result.access()
-                        .withMonthlies(rent -> before.mandates().contains(rent)
-                                ? rent
-                                : rent.notBefore(before.monthlies()
-                                        .filter(old -> old.isFor(rent.name(), rent.recipient(), rent.amount()))
-                                        .mapToLong(Mandate.Monthly::nextMonth)
-                                        .reduce(Months.earliestAt(electorate.timeMillis()), Math::min))));
+                result.access().withMonthlies(rent -> before.mandates().contains(rent) ? rent : asGranted(rent, before)));
+    }
+
+    /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
+    private Mandate.Monthly asGranted(Mandate.Monthly rent, Access before) {
+        return rent.notBefore(before.monthlies()
+                .filter(old -> old.isFor(rent.name(), rent.recipient(), rent.amount()))
+                .mapToLong(Mandate.Monthly::nextMonth)
+                .reduce(Months.earliestAt(electorate.timeMillis()), Math::min));
+    }
+
+    /** It would owe that month again. */
+    private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
+        long firstMonth = asGranted(rent, electorate.accessOf(payer)).nextMonth();
+        return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth).isPresent();
     }
 
     /** An officer's vote for what its caller is to do. It is <em>done</em> only if that makes the quorum. */
@@ -194,10 +207,7 @@ public final class AccessRules {
     /** Every change that an action makes to an access comes here. It is refused only if it would grow, and there is no room. */
     public Verdict store(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
-        long moreBytes = growthOf(number, account, access)
-                + account.extended()
-                        .map(stored -> endedRents.bytesToReplace(number, stored, access))
-                        .orElse(0L);
+        long moreBytes = growthOf(number, account, access);
         return moreBytes > 0 && !meter.limitsOf(account).allow(moreBytes)
                 ? Verdict.OVER_BUDGET
                 : storePrepaid(number, access);
@@ -226,7 +236,9 @@ public final class AccessRules {
         records.accounts().set(number, changed);
         lists.update(number, account.extended(), changed);
         meter.hold(number, moreBytes);
-        account.extended().ifPresent(stored -> endedRents.accrue(number, stored, access));
+        if (account.extended().isPresent()) {
+ endedRents.accrue(number, account, access);
+}
         if (!account.wards().isEmpty()) {
             wards.recount(number, account.accessAt(electorate.timeMillis()));
         }

@@ -1,29 +1,34 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.ledger.rules.TwinRents;
-import coop.tidewater.ledger.rules.VersionEnds;
-import coop.tidewater.ledger.rules.quotas.Meter;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.tree.Sorts;
+import coop.tidewater.protocol.tree.Entries;
 import java.util.List;
+import coop.tidewater.protocol.access.Mandate;
 import java.util.Map;
+import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.protocol.access.Months;
 import java.util.Optional;
-import java.util.stream.LongStream;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
 import java.util.stream.Stream;
+import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.ledger.rules.Trees;
 
 /** The one place where a claim is written, so that both parties' trees agree with each other and with what is charged. Keys are the creditor's. */
 public final class ClaimBook {
-    /** So many of a creditor's settled claims are looked at for each new one. */
-    public static final int SETTLED_SAMPLE = 4;
+    /** So many records are looked at for each new one, and dropped if they have lapsed. */
+    public static final int SWEPT = 4;
+
+    /** No more of a debtor's ended debts to one creditor are held against a sealed transfer. */
+    public static final int MAX_ENDED_OF_ONE_PARTY = 256;
 
     /** No more of one debtor's are searched for a rent. */
     private static final int FEW_CLAIMS = 16;
@@ -36,10 +41,7 @@ public final class ClaimBook {
     private final Meter meter;
     private final long timeMillis;
 
-    private final long lastMillisOfVersion2;
-
-    public ClaimBook(Records records, Trees trees, Meter meter, long timeMillis, VersionEnds ends) {
-        this.lastMillisOfVersion2 = ends.secondMillis();
+    public ClaimBook(Records records, Trees trees, Meter meter, long timeMillis) {
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
@@ -50,56 +52,8 @@ public final class ClaimBook {
         return accounts.get(creditor).filter(Account::isCreditor).isPresent();
     }
 
-    /** Open or settled. */
+    /** An invoice or a refund, open or ended, or a month that is written down as owed. */
     Optional<Claim> find(long creditor, ClaimKey key) {
-        return stored(creditor, key).filter(claim -> !isForgotten(creditor, key, claim));
-    }
-
-    /** A refund is remembered as long as its invoice, since only it says how much of that is refunded. */
-    private boolean isForgotten(long creditor, ClaimKey key, Claim claim) {
-        return claim.hasLapsedAt(timeMillis)
-                && (key.slot() != ClaimKey.REFUND
-                        || find(key.party(), key.withParty(creditor).withSlot(ClaimKey.INVOICE))
-                                .filter(invoice -> canBeRefundOf(invoice, claim))
-                                .isEmpty());
-    }
-
-    /** For one that has ended. A whole invoice cannot have been refunded before the day on which it was paid. */
-    private static boolean canBeRefundOf(Claim invoice, Claim refund) {
-        return refund.amount() <= invoice.paid()
-                && (refund.amount() < invoice.amount() || invoice.day() <= refund.day());
-    }
-
-    /** For one that is {@linkplain #find found}. Version 2 let a new invoice inherit the refund of a forgotten one with its name. */
-    boolean mayBeInherited(Claim refund) {
-        return refund.hasLapsedAt(lastMillisOfVersion2);
-    }
-
-    /** An invoice holds its name until it is forgotten, and so does its refund. */
-    boolean isNameTaken(long creditor, ClaimKey invoice) {
-        return find(creditor, invoice).isPresent()
-                || (hasRefundSlot(invoice)
-                        && find(invoice.party(), refundOf(creditor, invoice)).isPresent());
-    }
-
-    /** For a name that is not {@linkplain #isNameTaken taken}. It must not inherit the refund of a forgotten invoice. */
-    void putNew(long creditor, ClaimKey key, Claim invoice) {
-        if (hasRefundSlot(key)) {
-            ClaimKey refund = refundOf(creditor, key);
-            stored(key.party(), refund).ifPresent(old -> list(key.party(), refund, old, false));
-        }
-        put(creditor, key, invoice);
-    }
-
-    private boolean hasRefundSlot(ClaimKey invoice) {
-        return invoice.party() != ClaimKey.ANYBODY;
-    }
-
-    private static ClaimKey refundOf(long seller, ClaimKey invoice) {
-        return invoice.withParty(seller).withSlot(ClaimKey.REFUND);
-    }
-
-    private Optional<Claim> stored(long creditor, ClaimKey key) {
         if (!mayHaveAny(creditor)) {
             return Optional.empty();
         }
@@ -118,18 +72,58 @@ public final class ClaimBook {
                 : List.of();
     }
 
-    /** Whether a payment by that debtor could go to, or be refused for, a claim with none of those marks. If there are too many to look at, it could. */
-    boolean mayHaveBesides(long creditor, long debtor, List<Long> marks) {
+    /** The name with that mark, as far as the two have an open claim or a settled month under it. */
+    Stream<String> namesMarked(long debtor, long creditor, long mark) {
+        var ended = new ClaimKey(creditor, mark, 0);
+        return Stream.concat(
+                        named(creditor, ended.withParty(debtor)).stream(),
+                        mayHaveAny(creditor)
+                                ? trees.of(Sorts.PAID, debtor).from(ended, 1, ended::hasNameOf).entries().stream()
+                                : Stream.empty())
+                .map(claim -> claim.getValue().name());
+    }
+
+    /** The first settled month of that rent, from that month on. Earlier versions left no such records. */
+    public OptionalLong firstSettled(long debtor, long creditor, String name, long fromMonth) {
+        if (!mayHaveAny(creditor)) {
+            return OptionalLong.empty();
+        }
+        ClaimKey first = ClaimKey.of(creditor, name, ClaimKey.slotOf(fromMonth));
+        return trees.of(Sorts.PAID, debtor).from(first, 1, first::hasNameOf).entries().stream()
+                .mapToLong(month -> month.getKey().month())
+                .findFirst();
+    }
+
+    /** The debtor's monthly payments to that creditor, as the creditor's tree lists them. */
+    public List<Tenancy> tenancies(long debtor, Account record, long creditor) {
+        return Tenancy.of(record, creditor, rent -> hasSettledTheMonthBefore(debtor, rent));
+    }
+
+    private boolean hasSettledTheMonthBefore(long debtor, Mandate.Monthly rent) {
+        long month = rent.nextMonth() - 1;
+        return firstSettled(debtor, rent.recipient(), rent.name(), month).equals(OptionalLong.of(month));
+    }
+
+    /** Whether that payment could go to, or be refused for, a claim whose name it does not list. If there are too many to look at, it could. */
+    boolean mayHaveBesides(long debtor, SealedTransfer sealed) {
+        long creditor = sealed.recipient();
+        Predicate<Map.Entry<ClaimKey, Claim>> isUnlisted =
+                claim -> !sealed.otherNames().contains(claim.getKey().mark());
+        Predicate<Map.Entry<ClaimKey, Claim>> isMissed = isUnlisted.and(
+                ended -> Book.mustBeListed(ended.getKey(), ended.getValue(), sealed.amount(), timeMillis));
+        // What ended before version 4 is only in the creditor's tree. The debtor knows it from a statement of 400 days.
+        Predicate<Map.Entry<ClaimKey, Claim>> isRecent = ended -> !ended.getValue().hasLapsedAt(timeMillis);
         return mayHaveAny(creditor)
-                && Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
-                        .map(sort -> trees.of(sort, creditor)
-                                .from(ClaimKey.firstOf(debtor), SealedTransfer.MAX_NAMES, key -> key.party() == debtor))
-                        .anyMatch(some -> some.next().isPresent()
-                                || some.entries().stream()
-                                        .filter(claim -> claim.getValue().consent() != Claim.Consent.DECLINED)
-                                        .filter(claim -> !isForgotten(creditor, claim.getKey(), claim.getValue()))
-                                        .anyMatch(claim ->
-                                                !marks.contains(claim.getKey().mark())));
+                && (mayHave(Sorts.CLAIMS, creditor, debtor, SealedTransfer.MAX_NAMES, isUnlisted)
+                        || mayHave(Sorts.PAID, debtor, creditor, MAX_ENDED_OF_ONE_PARTY, isMissed)
+                        || mayHave(Sorts.SETTLED, creditor, debtor, MAX_ENDED_OF_ONE_PARTY, isMissed.and(isRecent)));
+    }
+
+    private boolean mayHave(
+            Sort<ClaimKey, Claim> sort, long owner, long party, int most, Predicate<Map.Entry<ClaimKey, Claim>> test) {
+        Entries.Range<ClaimKey, Claim> some =
+                trees.of(sort, owner).from(ClaimKey.firstOf(party), most, key -> key.party() == party);
+        return some.next().isPresent() || some.entries().stream().anyMatch(test);
     }
 
     /** Whether a month of that rent is written down as owed. It reads only the debtor's tree. */
@@ -155,93 +149,39 @@ public final class ClaimBook {
         return meter.limitsOf(accounts.get(holder).orElseThrow()).allow(bytes);
     }
 
-    /** Writes down a month of rent, unless it is there or its debtor has no room. */
-    private void keepOwed(long creditor, ClaimKey key, Claim month) {
+    /**
+     * Writes down the months that a rent owes through that one, where they have no claim yet. That needs no room, since a debt must not
+     * be lost for want of it. Only time makes such months, and a debtor who is over its quota can set up no further rent.
+     */
+    void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
         // Version 1 let a rent name an account that did not exist.
-        if (trees.hasAccount(creditor) && find(creditor, key).isEmpty() && hasRoom(key.party(), Prices.of(month))) {
-            put(creditor, key, month);
-        }
-    }
-
-    /** A month that has bounced stays owed, even if its mandate ends before it is over. */
-    void keepBounced(Mandate.Monthly rent, ClaimKey key, Claim month) {
-        keepOwed(rent.recipient(), key, month);
-        if (find(rent.recipient(), key).isEmpty()) {
-            noteOwedThrough(key.party(), rent, key.month());
-        }
-    }
-
-    /** For months whose claims have no room. Their mandate's room covers the note. */
-    void noteOwedThrough(long debtor, Mandate.Monthly rent, long month) {
-        setNote(
-                debtor,
-                keyOfNote(rent),
-                Optional.of(Math.max(month, owedThrough(debtor, rent).orElse(month))));
-    }
-
-    /** The same for one of {@link TwinRents} that is held, whose claims would be taken for the other's. */
-    void noteTwinOwedThrough(long debtor, Mandate.Monthly rent, long month) {
-        setNote(debtor, keyOfNote(rent).withSlot(rent.amount()), Optional.of(month));
-    }
-
-    private void setNote(long debtor, ClaimKey key, Optional<Long> month) {
-        trees.of(Sorts.OWED_THROUGH, debtor).set(key, month);
-        trees.of(Sorts.CLAIMED_THROUGH, key.party()).set(key.withParty(debtor), month);
-    }
-
-    Optional<Long> owedThrough(long debtor, Mandate.Monthly rent) {
-        return notesOf(debtor, rent).stream().map(Map.Entry::getValue).max(Long::compare);
-    }
-
-    void dropOwedThrough(long debtor, Mandate.Monthly rent) {
-        notesOf(debtor, rent).forEach(note -> setNote(debtor, note.getKey(), Optional.empty()));
-    }
-
-    private List<Map.Entry<ClaimKey, Long>> notesOf(long debtor, Mandate.Monthly rent) {
         if (!trees.hasAccount(rent.recipient())) {
-            return List.of();
+            return;
         }
-        ClaimKey named = keyOfNote(rent);
-        return Stream.of(named, named.withSlot(rent.amount()))
-                .flatMap(key ->
-                        trees.of(Sorts.OWED_THROUGH, debtor).get(key).map(month -> Map.entry(key, month)).stream())
-                .toList();
-    }
-
-    /** Moves the written months of a rent that ends out of its twin's way. */
-    void setApart(long debtor, Mandate.Monthly rent) {
-        Mandate.Monthly apart = TwinRents.apart(rent);
-        for (Map.Entry<ClaimKey, Claim> each : named(rent.recipient(), keyOf(debtor, rent, 0))) {
-            if (each.getKey().isOfRent() && TwinRents.isMonthOf(rent, each.getValue())) {
-                list(rent.recipient(), each.getKey(), each.getValue(), false);
-                put(
-                        rent.recipient(),
-                        keyOf(debtor, apart, each.getKey().month()),
-                        each.getValue().withName(apart.name()));
+        Months.owed(rent.nextMonth(), lastMonth).forEach(month -> {
+            ClaimKey key = ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month));
+            if (find(rent.recipient(), key).isEmpty()) {
+                put(rent.recipient(), key, Claim.ofRent(rent.name(), rent.amount(), month));
             }
-        }
+        });
     }
 
-    private static ClaimKey keyOfNote(Mandate.Monthly rent) {
-        return ClaimKey.of(rent.recipient(), rent.name(), 0);
-    }
-
-    /** The caller has seen to the room. */
+    /** The caller has seen to the room, if it needs any. */
     void put(long creditor, ClaimKey key, Claim claim) {
-        Optional<Claim> before = stored(creditor, key);
-        // A mandate's next month is what stops a rent's repeat.
-        boolean isKept = claim.isOpen() || !key.isOfRent();
+        Optional<Claim> before = remove(creditor, key);
+        accounts.change(creditor, Account::asCreditor);
+        list(creditor, key, claim.isOpen() ? claim : claim.endedOn(Claim.dayAt(timeMillis)), true);
+        if (key.isOfRent() && !claim.isOpen()) {
+            dropLapsedMonths(creditor, key);
+            before.ifPresent(_ -> releaseIfQuit(creditor, key.party()));
+        }
+    }
+
+    /** Gives the one that was there. */
+    Optional<Claim> remove(long creditor, ClaimKey key) {
+        Optional<Claim> before = find(creditor, key);
         before.ifPresent(old -> list(creditor, key, old, false));
-        if (isKept) {
-            accounts.change(creditor, Account::asCreditor);
-            list(creditor, key, claim.isOpen() ? claim : claim.endedOn(Claim.dayAt(timeMillis)), true);
-        }
-        if (isKept && !claim.isOpen()) {
-            forgetOldOnesAfter(creditor, key);
-        }
-        if (!isKept && before.isPresent()) {
-            releaseIfQuit(creditor, key.party());
-        }
+        return before;
     }
 
     /** The room of the tenant's mandate, or of a month that is owed, covers the entry. */
@@ -257,68 +197,30 @@ public final class ClaimBook {
         if (trees.hasAccount(landlord)
                 && trees.of(Sorts.TENANTS, landlord).get(tenant).isEmpty()
                 && trees.of(Sorts.ACCEPTED_TENANTS, landlord).get(tenant).isPresent()
-                && !mayOweRent(landlord, tenant)) {
-            trees.of(Sorts.ACCEPTED_TENANTS, landlord).set(tenant, Optional.empty());
+                && !mayHave(Sorts.CLAIMS, landlord, tenant, FEW_CLAIMS, claim -> claim.getKey().isOfRent())) {
+            trees.of(Sorts.ACCEPTED_TENANTS, landlord).remove(tenant);
         }
-    }
-
-    private boolean mayOweRent(long landlord, long tenant) {
-        List<Map.Entry<ClaimKey, Claim>> some = trees.of(Sorts.CLAIMS, landlord)
-                .from(ClaimKey.firstOf(tenant), FEW_CLAIMS, key -> key.party() == tenant)
-                .entries();
-        return some.size() == FEW_CLAIMS
-                || some.stream().anyMatch(claim -> claim.getKey().isOfRent());
-    }
-
-    LongStream monthsOwed(Mandate.Monthly rent, long lastMonth) {
-        return Months.owed(rent.nextMonth(), lastMonth);
-    }
-
-    /** Writes down the months that a rent owes through that one, where they have no claim yet, as far as there is room. */
-    void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
-        monthsOwed(rent, lastMonth)
-                .forEach(month -> keepOwed(
-                        rent.recipient(), keyOf(debtor, rent, month), Claim.ofRent(rent.name(), rent.amount(), month)));
-    }
-
-    long bytesToAccrue(long debtor, Mandate.Monthly rent, long lastMonth) {
-        return unwritten(debtor, rent, lastMonth).length * Prices.of(Claim.ofRent(rent.name(), rent.amount(), 0));
-    }
-
-    /** The same as one claim, under the oldest month. That takes less room than the mandate which has ended. */
-    void accrueTogether(long debtor, Mandate.Monthly rent, long lastMonth) {
-        long[] months = unwritten(debtor, rent, lastMonth);
-        if (months.length > 0) {
-            long amount = rent.amount() * Math.min(months.length, Long.MAX_VALUE / rent.amount());
-            put(rent.recipient(), keyOf(debtor, rent, months[0]), Claim.ofRent(rent.name(), amount, months[0]));
-        }
-    }
-
-    private long[] unwritten(long debtor, Mandate.Monthly rent, long lastMonth) {
-        return monthsOwed(rent, lastMonth)
-                .filter(month -> trees.hasAccount(rent.recipient())
-                        && find(rent.recipient(), keyOf(debtor, rent, month)).isEmpty())
-                .toArray();
-    }
-
-    private static ClaimKey keyOf(long debtor, Mandate.Monthly rent, long month) {
-        return ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month));
     }
 
     /** Whoever brought a claim about answers for its room: the creditor for an invoice, and the debtor for a rent or a refund. */
     private void list(long creditor, ClaimKey key, Claim claim, boolean isThere) {
         Optional<Claim> value = Optional.of(claim).filter(_ -> isThere);
-        trees.of(claim.isOpen() ? Sorts.CLAIMS : Sorts.SETTLED, creditor).set(key, value);
-        if (claim.isOpen() && key.party() != ClaimKey.ANYBODY) {
-            trees.of(claim.consent() == Claim.Consent.ACCEPTED ? Sorts.DEBTS : Sorts.OFFERS, key.party())
-                    .set(key.withParty(creditor), value);
+        if (claim.isOpen() || !key.isOfRent()) {
+            trees.of(claim.isOpen() ? Sorts.CLAIMS : Sorts.SETTLED, creditor).set(key, value);
+        }
+        if (key.party() != ClaimKey.ANYBODY) {
+            Sort<ClaimKey, Claim> open = claim.consent() == Claim.Consent.ACCEPTED ? Sorts.DEBTS : Sorts.OFFERS;
+            trees.of(claim.isOpen() ? open : Sorts.PAID, key.party()).set(key.withParty(creditor), value);
         }
         meter.hold(key.slot() == ClaimKey.INVOICE ? creditor : key.party(), (isThere ? 1 : -1) * Prices.of(claim));
     }
 
-    private void forgetOldOnesAfter(long creditor, ClaimKey key) {
-        trees.of(Sorts.SETTLED, creditor).from(key, SETTLED_SAMPLE + 1).entries().stream()
-                .filter(old -> isForgotten(creditor, old.getKey(), old.getValue()))
-                .forEach(old -> list(creditor, old.getKey(), old.getValue(), false));
+    /** No mandate can owe a month that was over before it was granted, so such a month cannot be paid again without its record. */
+    private void dropLapsedMonths(long creditor, ClaimKey key) {
+        ClaimKey first = key.withParty(creditor).withSlot(ClaimKey.slotOf(0));
+        long thisMonth = Months.earliestAt(timeMillis);
+        trees.of(Sorts.PAID, key.party()).from(first, SWEPT, first::hasNameOf).entries().stream()
+                .filter(old -> old.getKey().month() < thisMonth && old.getValue().hasLapsedAt(timeMillis))
+                .forEach(old -> list(creditor, old.getKey().withParty(key.party()), old.getValue(), false));
     }
 }

@@ -1,5 +1,9 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.AccessRules;
@@ -24,27 +28,29 @@ public final class ClaimRules {
 
     private final Records.Array<Account> accounts;
     private final ClaimBook claims;
-    private final DebtBook.Opener debts;
+    private final DebtBook debts;
+    private final LostRecords lost;
     private final AccessRules accessRules;
     private final long timeMillis;
 
     /** What a change would come to. Officers vote only on one that could be made, and is not made already. */
-    private record Plan(Verdict verdict, Runnable effect, boolean isMade) {
-        Plan(Verdict verdict, Runnable effect) {
-            this(verdict, effect, false);
+    private record Effect(Verdict verdict, Runnable writing, boolean isMade) {
+        Effect(Verdict verdict, Runnable writing) {
+            this(verdict, writing, false);
         }
 
-        Plan madeIf(boolean holds) {
-            return new Plan(verdict, effect, holds);
+        Effect madeIf(boolean holds) {
+            return new Effect(verdict, writing, holds);
         }
 
-        static Plan refused(Verdict verdict) {
-            return new Plan(verdict, () -> {});
+        static Effect refused(Verdict verdict) {
+            return new Effect(verdict, () -> {});
         }
     }
 
-    public ClaimRules(DebtBook.Opener debts) {
-        this.accounts = debts.records().accounts();
+    public ClaimRules(Records records, DebtBook debts, LostRecords lost) {
+        this.accounts = records.accounts();
+        this.lost = lost;
         this.claims = debts.claims();
         this.debts = debts;
         this.accessRules = debts.accessRules();
@@ -66,23 +72,20 @@ public final class ClaimRules {
         if (account.frozen() || access.isLocked()) {
             return Verdict.PAYER_LOCKED;
         }
-        Plan plan = plan(number, change, signer.actionId());
+        Effect plan = plan(number, change, signer.actionId());
         Verdict verdict = plan.verdict == Verdict.DONE
                         && access.board().areOfficers()
                         && change.deed().concedes()
                 ? approve(signer, number, new Motion.OfClaim(change), plan)
                 : plan.verdict;
         if (verdict == Verdict.DONE) {
-            plan.effect.run();
-            if (change.deed() == ClaimChange.Deed.DECLINE) {
-                debts.endApprovalsOf(number, change.party(), change.name());
-            }
+            plan.writing.run();
         }
         return verdict;
     }
 
     /** A vote after the quorum would keep one of the officer's places for ever. */
-    private Verdict approve(ActingAccount officer, long treasury, Motion motion, Plan plan) {
+    private Verdict approve(ActingAccount officer, long treasury, Motion motion, Effect plan) {
         if (plan.isMade) {
             return accessRules.voterOf(officer).vote(treasury, motion).verdict() == Verdict.NO_VOTE
                     ? Verdict.NO_VOTE
@@ -91,7 +94,7 @@ public final class ClaimRules {
         return accessRules.approve(officer, treasury, motion);
     }
 
-    private Plan plan(long own, ClaimChange change, Hash actionId) {
+    private Effect plan(long own, ClaimChange change, Hash actionId) {
         return switch (change.deed()) {
             case BILL -> bill(own, change, ClaimCode.secretOf(actionId));
             case ACCEPT -> answer(own, change, Claim.Consent.ACCEPTED);
@@ -101,24 +104,32 @@ public final class ClaimRules {
         };
     }
 
-    private Plan bill(long creditor, ClaimChange bill, int secret) {
+    private Effect bill(long creditor, ClaimChange bill, int secret) {
         if (bill.party() == creditor) {
-            return Plan.refused(Verdict.UNFIT_CHANGE);
+            return Effect.refused(Verdict.UNFIT_CHANGE);
         }
         if ((bill.party() != ClaimKey.ANYBODY && isClosed(bill.party())) || isClosed(creditor)) {
-            return Plan.refused(Verdict.ACCOUNT_CLOSED);
+            return Effect.refused(Verdict.ACCOUNT_CLOSED);
         }
-        if (claims.isNameTaken(creditor, bill.key())) {
-            return Plan.refused(Verdict.CLAIM_EXISTS);
+        if (isNameTaken(creditor, bill.key())) {
+            return Effect.refused(Verdict.CLAIM_EXISTS);
         }
         if (bill.party() != ClaimKey.ANYBODY && claims.countOffers(creditor, bill.party(), MAX_OFFERS) == MAX_OFFERS) {
-            return Plan.refused(Verdict.TOO_MANY_CLAIMS);
+            return Effect.refused(Verdict.TOO_MANY_CLAIMS);
         }
         long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
         var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
         return claims.hasRoom(creditor, Prices.of(invoice))
-                ? new Plan(Verdict.DONE, () -> claims.putNew(creditor, bill.key(), invoice))
-                : Plan.refused(Verdict.OVER_BUDGET);
+                ? new Effect(Verdict.DONE, () -> claims.put(creditor, bill.key(), invoice))
+                : Effect.refused(Verdict.OVER_BUDGET);
+    }
+
+    /** An older version may have dropped an invoice and kept its refund. */
+    private boolean isNameTaken(long creditor, ClaimKey invoice) {
+        return claims.find(creditor, invoice).isPresent()
+                || (invoice.party() != ClaimKey.ANYBODY
+                        && claims.find(invoice.party(), invoice.withParty(creditor).withSlot(ClaimKey.REFUND))
+                                .isPresent());
     }
 
     private boolean isClosed(long account) {
@@ -126,7 +137,7 @@ public final class ClaimRules {
     }
 
     /** What is accepted stays owed. */
-    private Plan answer(long debtor, ClaimChange answer, Claim.Consent consent) {
+    private Effect answer(long debtor, ClaimChange answer, Claim.Consent consent) {
         ClaimKey key = answer.key().withParty(debtor);
         return claims.find(answer.party(), key)
                 .filter(invoice -> invoice.amount() == answer.amount())
@@ -134,70 +145,81 @@ public final class ClaimRules {
                         && (invoice.consent() == Claim.Consent.OFFERED || invoice.consent() == consent))
                 .map(invoice -> putting(answer.party(), key, invoice.withConsent(consent))
                         .madeIf(invoice.consent() == consent))
-                .orElseGet(() -> Plan.refused(Verdict.NO_SUCH_CLAIM));
+                .orElseGet(() -> Effect.refused(Verdict.NO_SUCH_CLAIM));
     }
 
-    private Plan forgive(long creditor, ClaimChange change) {
+    private Effect forgive(long creditor, ClaimChange change) {
         ClaimKey key = change.key();
-        if (key.party() == ClaimKey.ANYBODY) {
-            return forgive(
-                    claims.find(creditor, key).filter(Claim::isOpen),
-                    change.amount(),
-                    rest -> putting(creditor, key, rest));
+        if (key.party() == creditor) {
+            return Effect.refused(Verdict.UNFIT_CHANGE);
         }
-        DebtBook book = debts.of(key.party());
-        return key.party() == creditor
-                ? Plan.refused(Verdict.UNFIT_CHANGE)
-                : forgive(book.find(creditor, change.name(), key), change.amount(), rest -> {
-                    if (book.isUnconfirmed(creditor, change.name(), key)) {
-                        return Plan.refused(Verdict.MANDATE_HELD);
-                    }
-                    book.note(creditor, key, rest);
-                    return book.hasRoom() ? new Plan(Verdict.DONE, book::save) : Plan.refused(Verdict.OVER_BUDGET);
-                });
+        Claim claim = (key.isOfRent() ? monthOf(creditor, change) : claims.find(creditor, key))
+                .filter(Claim::isOpen)
+                .orElse(null);
+        if (claim == null) {
+            return Effect.refused(Verdict.NO_SUCH_CLAIM);
+        }
+        long inAll = change.amount();
+        if (inAll > claim.amount() - claim.paid() || inAll < claim.forgiven()) {
+            return Effect.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
+        }
+        return key.isOfRent() && isUnconfirmed(creditor, change)
+                ? Effect.refused(Verdict.MANDATE_HELD)
+                : putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven());
     }
 
-    private static Plan forgive(Optional<Claim> found, long inAll, Function<Claim, Plan> write) {
-        if (found.isEmpty()) {
-            return Plan.refused(Verdict.NO_SUCH_CLAIM);
-        }
-        Claim claim = found.get();
-        if (inAll > claim.amount() - claim.paid()) {
-            return Plan.refused(Verdict.BEYOND_CLAIM);
-        }
-        return inAll < claim.forgiven()
-                ? Plan.refused(Verdict.UNFIT_CHANGE)
-                : write.apply(claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven());
+    /** One that has not begun is a debt only once a part of it is paid. */
+    private Optional<Claim> monthOf(long creditor, ClaimChange change) {
+        ClaimKey key = change.key();
+        return key.party() == ClaimKey.ANYBODY || key.month() > Months.latestAt(timeMillis)
+                ? claims.find(creditor, key)
+                : debts.between(key.party(), creditor).find(new Debt.Month(creditor, change.name(), key.month()));
+    }
+
+    /** Whether it is a month of a held rent, which may be a thief's. Only its debtor can make that a debt. */
+    private boolean isUnconfirmed(long creditor, ClaimChange change) {
+        return claims.find(creditor, change.key()).isEmpty()
+                && debts.of(change.party())
+                        .rentCalled(change.name(), creditor)
+                        .filter(Mandate.Monthly::held)
+                        .isPresent();
     }
 
     /** An invoice has one refund, which can be raised. */
-    private Plan refund(long seller, ClaimChange refund) {
-        Optional<Claim> invoice = claims.find(seller, refund.key().withSlot(ClaimKey.INVOICE));
-        if (invoice.isEmpty() || refund.amount() > invoice.get().paid()) {
-            return Plan.refused(invoice.isEmpty() ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
+    private Effect refund(long seller, ClaimChange refund) {
+        ClaimKey invoiceKey = refund.key().withSlot(ClaimKey.INVOICE);
+        Claim invoice = claims.find(seller, invoiceKey).orElse(null);
+        if (invoice == null || refund.amount() > invoice.paid()) {
+            return Effect.refused(invoice == null ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
         }
         ClaimKey key = refund.key().withParty(seller);
-        Optional<Claim> before = claims.find(refund.party(), key);
-        if (before.filter(claims::mayBeInherited).isPresent()) {
-            return Plan.refused(Verdict.CANNOT_TELL);
+        Optional<Claim> recorded = claims.find(refund.party(), key);
+        boolean isInDoubt = lost.mayHaveRefunded(seller, invoiceKey, invoice, recorded);
+        if (isInDoubt && refund.deed() != ClaimChange.Deed.REFUND_AS_SEARCHED) {
+            return Effect.refused(Verdict.CANNOT_TELL);
         }
+        Optional<Claim> before = recorded.filter(_ -> !isInDoubt);
         if (before.filter(earlier -> earlier.amount() >= refund.amount()).isPresent()) {
-            return Plan.refused(Verdict.CLAIM_EXISTS);
+            return Effect.refused(Verdict.CLAIM_EXISTS);
         }
         var owed = new Claim(
-                invoice.get().name(),
+                invoice.name(),
                 refund.amount(),
                 before.map(Claim::paid).orElse(0L),
                 before.map(Claim::forgiven).orElse(0L),
                 Claim.Consent.ACCEPTED,
                 Claim.dayAt(timeMillis),
                 0);
-        return claims.hasRoom(seller, Prices.of(owed))
-                ? putting(refund.party(), key, owed)
-                : Plan.refused(Verdict.OVER_BUDGET);
+        if (!claims.hasRoom(seller, Prices.of(owed))) {
+            return Effect.refused(Verdict.OVER_BUDGET);
+        }
+        return new Effect(Verdict.DONE, () -> {
+            lost.endDoubtAboutRefundOf(seller, invoiceKey);
+            debts.put(refund.party(), key, owed);
+        });
     }
 
-    private Plan putting(long creditor, ClaimKey key, Claim claim) {
-        return new Plan(Verdict.DONE, () -> claims.put(creditor, key, claim));
+    private Effect putting(long creditor, ClaimKey key, Claim claim) {
+        return new Effect(Verdict.DONE, () -> debts.put(creditor, key, claim));
     }
 }

@@ -1,396 +1,132 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.TwinRents;
-import coop.tidewater.ledger.rules.access.AccessRules;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.access.Collected;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.ledger.rules.access.AccessRules;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
-import coop.tidewater.protocol.state.Account;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.access.Mandate;
 import java.util.Map;
-import java.util.Objects;
+import coop.tidewater.protocol.access.Motion;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.tree.Sort;
 import java.util.stream.Stream;
+import coop.tidewater.ledger.rules.Trees;
 
 /**
- * What one account owes, as it will stand after the payments that are noted here. Every way of paying asks it first. No debt changes until it
- * is {@linkplain #save saved}.
+ * Finds debts by the {@link Book}, and writes down what becomes of them, for one block.
  *
- * <p>A rent owes each month from its mandate's next one on, with no record. A month gets a claim only when it bounces, is paid or forgiven in
- * part, or is passed over. So no sweep is needed, and a rent that is paid in time costs no room.
+ * <p>A rent owes each month from its mandate's next one on, with no record. A month is written down as owed only when it bounces, is paid
+ * or forgiven in part, is passed over, or outlives its mandate. So no sweep is needed.
  */
 public final class DebtBook {
-    private record Place(long creditor, ClaimKey key) {}
-
     private final Records.Array<Account> accounts;
     private final ClaimBook claims;
     private final AccessRules accessRules;
-    private final long debtor;
+    private final Book.Source source;
     private final long timeMillis;
+    private final long datedFromSecond;
 
-    /** Each of a batch's rows may be held against sixteen names. */
-    private final Map<String, String> folded = new HashMap<>();
+    public DebtBook(Records records, Trees trees, ClaimBook claims, AccessRules accessRules, BlockContext block) {
+        this.accounts = records.accounts();
+        this.claims = claims;
+        this.accessRules = accessRules;
+        this.source = new TreeSource(trees);
+        this.timeMillis = block.timeMillis();
+        long lastMillis = block.versionEnds().lastMillis();
+        this.datedFromSecond = lastMillis < 0 ? 0 : lastMillis / 1000 + 1;
+    }
 
-    private final Map<Place, Claim> noted = new LinkedHashMap<>();
-
-    /** The open claims of each name that has been looked at. */
-    private final Map<Place, SortedMap<ClaimKey, Claim>> open = new HashMap<>();
-
-    private Access access;
-    private Collected collected;
-    private boolean hasSettledAMonth;
-    private boolean hasSettledTooMany;
-    private boolean hasEndedApprovals;
-
-    /** Opens the books of one block. */
-    public record Opener(Records records, ClaimBook claims, AccessRules accessRules, long timeMillis) {
-        DebtBook of(long debtor) {
-            return of(debtor, records.accounts().get(debtor).orElseThrow().accessAt(timeMillis));
+    private record TreeSource(Trees trees) implements Book.Source {
+        @Override
+        public <K, V> Optional<Map.Entry<K, V>> first(Sort<K, V> sort, long owner, K key) {
+            return trees.hasAccount(owner)
+                    ? trees.of(sort, owner).from(key, 1).entries().stream().findFirst()
+                    : Optional.empty();
         }
 
-        DebtBook of(long debtor, Access access) {
-            return new DebtBook(this, debtor, access);
-        }
-
-        /** For an invoice that ends without its debtor's book. */
-        void endApprovalsOf(long debtor, long creditor, String name) {
-            DebtBook book = of(debtor);
-            book.endApprovalsOf(creditor, name);
-            book.save();
+        @Override
+        public <K, V> Optional<V> get(Sort<K, V> sort, long owner, K key) {
+            return trees.hasAccount(owner) ? trees.of(sort, owner).get(key) : Optional.empty();
         }
     }
 
-    private DebtBook(Opener opener, long debtor, Access access) {
-        this.accounts = opener.records.accounts();
-        this.claims = opener.claims;
-        this.accessRules = opener.accessRules;
-        this.timeMillis = opener.timeMillis;
-
-        this.debtor = debtor;
-        this.access = access;
-        this.collected = accounts.get(debtor).orElseThrow().collected();
+    ClaimBook claims() {
+        return claims;
     }
 
-    /**
-     * A payment goes to what is owed to its recipient under its reference, the oldest first.
-     *
-     * @return <em>no such claim</em> if it has nothing to do with any, or else why it cannot be paid
-     */
-    Verdict pay(long creditor, String reference, long amount) {
-        if (reference.isEmpty()) {
-            return Verdict.NO_SUCH_CLAIM;
-        }
-        String name = nameFor(creditor, reference);
-        SortedMap<ClaimKey, Claim> owed = payableUnder(creditor, name);
-        if (owed.isEmpty()) {
-            return whyNothingIsOwed(creditor, name);
-        }
-        var paid = new TreeMap<ClaimKey, Claim>();
-        long rest = amount;
-        for (Map.Entry<ClaimKey, Claim> each : owed.entrySet()) {
-            long part = Math.min(rest, each.getValue().left());
-            paid.put(each.getKey(), each.getValue().withPayment(part));
-            rest -= part;
-            if (rest == 0) {
-                paid.forEach((key, claim) -> note(creditor, key, claim));
-                return Verdict.DONE;
-            }
-        }
-        return Verdict.BEYOND_CLAIM;
+    AccessRules accessRules() {
+        return accessRules;
     }
 
-    /** The same for a run's row. One without a reference bears its run's name, but can pay only a rent, so that wages read no recipient's tree. */
-    Verdict payRow(Operation.Transfer row, String run) {
-        long creditor = row.recipient();
-        if (!row.reference().isEmpty()) {
-            return pay(creditor, row.reference(), row.amount());
-        }
-        settleWith(creditor);
-        return rentCalled(run, creditor).isPresent() || hasArrears(creditor, run)
-                ? pay(creditor, run, row.amount())
-                : ofSettledMonths(creditor, run);
+    long timeMillis() {
+        return timeMillis;
     }
 
-    /** Of a rent that has ended. An earlier row may have paid the last. */
-    private boolean hasArrears(long creditor, String name) {
-        return claims.owesRent(debtor, creditor, name)
-                && payableUnder(creditor, name).keySet().stream().anyMatch(ClaimKey::isOfRent);
+    Access accessOf(long account) {
+        return accounts.get(account).orElseThrow().accessAt(timeMillis);
     }
 
-    /** Whether such a payment would go to anything that is owed. */
-    boolean awaits(Operation.Transfer payment) {
-        return !payableUnder(payment.recipient(), nameFor(payment.recipient(), payment.reference()))
-                .isEmpty();
+    /** For requests. To read claims, name their creditor. */
+    Book of(long payer) {
+        return new Book(source, payer, accessOf(payer), timeMillis, datedFromSecond);
     }
 
-    /** Whether a payment of that much would settle all that it can go to. */
-    boolean hasLeft(long creditor, String reference, long amount) {
-        long rest = amount;
-        for (Claim claim : payableUnder(creditor, nameFor(creditor, reference)).values()) {
-            rest -= claim.left();
-            if (rest < 0) {
-                return false;
-            }
-        }
-        return rest == 0;
+    /** A motion whose time has come may have stopped a rent between the two, whose months are then written down first. */
+    Book between(long payer, long creditor) {
+        accessRules.settleRents(payer, creditor);
+        return of(payer);
     }
 
-    /** Whether it is a month of a held rent, which may be a thief's. Only its debtor can make that a debt. */
-    boolean isUnconfirmed(long creditor, String name, ClaimKey key) {
-        return rentCalled(name, creditor)
-                        .filter(Mandate.Monthly::held)
-                        .filter(rent ->
-                                key.month() > claims.owedThrough(debtor, rent).orElse(-1L))
-                        .isPresent()
-                && claims.find(creditor, key).isEmpty();
-    }
-
-    /** An open one, written down or not. */
-    Optional<Claim> find(long creditor, String name, ClaimKey key) {
-        settleWith(creditor);
-        return Optional.ofNullable(
-                openUnder(creditor, key.withSlot(0), rentCalled(name, creditor)).get(key));
-    }
-
-    /** For one that was found here. */
-    void note(long creditor, ClaimKey key, Claim claim) {
-        SortedMap<ClaimKey, Claim> ofName = Objects.requireNonNull(open.get(new Place(creditor, key.withSlot(0))));
-        noted.put(new Place(creditor, key), claim);
-        if (claim.isOpen()) {
-            ofName.put(key, claim);
+    /** For a claim that has been paid, forgiven or answered. */
+    void put(long creditor, ClaimKey key, Claim claim) {
+        long debtor = key.party();
+        claims.put(creditor, key, claim);
+        if (debtor == ClaimKey.ANYBODY) {
             return;
         }
-        ofName.remove(key);
-        endApprovalsOf(creditor, claim.name());
-        if (key.isOfRent()) {
-            hasSettledAMonth = true;
-            hasSettledTooMany |= !collected.hasRoomIn(key.month()) && Months.isOpen(key.month(), timeMillis);
-            collected = collected.with(claim.name(), creditor, key.month());
-            rentCalled(claim.name(), creditor)
-                    .filter(rent -> rent.isDueIn(key.month()))
-                    .ifPresent(rent -> {
-                        ofName.subMap(key.withSlot(ClaimKey.slotOf(rent.nextMonth())), key)
-                                .forEach((passedOver, owed) -> passOver(rent, passedOver, owed));
-                        // Version 1 let an account have one payment under two spellings.
-                        access = access.withMonthlies(
-                                each -> each.amount() == rent.amount() && isCalled(each, rent.name(), creditor)
-                                        ? each.notBefore(key.month() + 1)
-                                        : each);
-                    });
+        Book book = of(debtor);
+        Access access = withoutStaleApprovals(book.access(), creditor, key, claim);
+        Optional<Mandate.Monthly> rent = key.isOfRent() && !claim.isOpen()
+                ? book.rentCalled(claim.name(), creditor).filter(found -> found.isDueIn(key.month()))
+                : Optional.empty();
+        if (rent.isPresent()) {
+            claims.accrue(debtor, rent.get(), key.month() - 1);
+            access = access.withMonthlies(each -> each.equals(rent.get()) ? each.notBefore(key.month() + 1) : each);
+        }
+        if (!access.equals(book.access())) {
+            accessRules.storePrepaid(debtor, access);
         }
     }
 
-    /** For a debt that has ended. An officer's approval of paying it would stay, and one day help another to pay it again. */
-    private void endApprovalsOf(long creditor, String name) {
-
+    /** One that can never be carried would keep an officer's place. One that gives only a name could one day help to pay something else. */
+    private static Access withoutStaleApprovals(Access access, long creditor, ClaimKey key, Claim claim) {
+        Access rest = access;
         for (Access.Vote vote : access.votes()) {
-            if (vote.motion() instanceof Motion.Pay pay
-                    && pay.recipient() == creditor
-                    && names(pay.reference(), name)) {
-                access = access.withoutVotesFor(pay);
-                hasEndedApprovals = true;
-            }
+            boolean isStale =
+                    switch (vote.motion()) {
+                        case Motion.PayDebt(Debt.Claimed debt, long paid, long _) ->
+                            debt.creditor() == creditor
+                                    && debt.keyFor(key.party()).equals(key)
+                                    && (paid != claim.paid() || !claim.isOpen());
+                        case Motion.Pay pay ->
+                            !claim.isOpen() && pay.recipient() == creditor && names(pay.reference(), claim.name());
+                        default -> false;
+                    };
+            rest = isStale ? rest.withoutVotesFor(vote.motion()) : rest;
         }
+        return rest;
     }
 
-    private boolean names(String reference, String name) {
+    private static boolean names(String reference, String name) {
         return Stream.of(name, ClaimReference.of(name))
-                .map(this::fold)
-                .anyMatch(plain -> List.of(plain, plain + PaymentName.CHECKED).contains(fold(reference)));
-    }
-
-    private void passOver(Mandate.Monthly rent, ClaimKey key, Claim owed) {
-        if (owed.amount() == rent.amount()
-                || TwinRents.of(rent, access).noneMatch(twin -> TwinRents.isMonthOf(twin, owed))) {
-            noted.put(new Place(rent.recipient(), key), owed);
-        } else {
-            String name = TwinRents.apart(rent).name();
-            noted.put(
-                    new Place(rent.recipient(), ClaimKey.of(debtor, name, key.slot())),
-                    Claim.ofRent(name, rent.amount(), key.month()));
-        }
-    }
-
-    /** Whether any name, to anybody, could be another spelling of a rent that is settled for this month. */
-    boolean hasSettledAnUnknownRent() {
-        return !collected.marks().isEmpty()
-                && Months.openAt(timeMillis).anyMatch(month -> collected.hasUnknownSpelling(month, access));
-    }
-
-    /** Whether any name without one of those marks could mean something to {@link #pay}. */
-    boolean mayHaveNameBesides(long creditor, List<Long> marks) {
-        return access.monthlies()
-                        .anyMatch(rent -> rent.recipient() == creditor && !marks.contains(ClaimKey.markOf(rent.name())))
-                || (!collected.marks().isEmpty()
-                        && Months.openAt(timeMillis)
-                                .anyMatch(month -> collected.explainedBy(access).hasBesides(creditor, month, marks)))
-                || claims.mayHaveBesides(creditor, debtor, marks);
-    }
-
-    Access access() {
-        return access;
-    }
-
-    /** Paying whole months, the oldest first, needs none. A month that could not be remembered as settled stays owed until it is over. */
-    boolean hasRoom() {
-        if (hasSettledTooMany) {
-            return false;
-        }
-        return noted.isEmpty()
-                || claims.hasRoom(
-                        debtor,
-                        noted.entrySet().stream()
-                                .filter(each -> each.getValue().isOpen()
-                                        && claims.find(each.getKey().creditor, each.getKey().key)
-                                                .isEmpty())
-                                .mapToLong(each -> Prices.of(each.getValue()))
-                                .sum());
-    }
-
-    boolean paysAClaim() {
-        return !noted.isEmpty();
-    }
-
-    void save() {
-        noted.forEach((place, claim) -> claims.put(place.creditor, place.key, claim));
-        if (hasSettledAMonth) {
-            accounts.change(debtor, paid -> paid.withCollected(collected));
-        }
-        if (hasSettledAMonth || hasEndedApprovals) {
-            accessRules.store(debtor, access);
-        }
-    }
-
-    /** Before any of their claims is read. This book's access has the motion already. */
-    private void settleWith(long creditor) {
-        accessRules.settleRents(debtor, creditor);
-    }
-
-    /** The long name that a {@link ClaimReference} stands for. Were it any name, one invoice could be called so that it pays another. */
-    private String nameFor(long creditor, String reference) {
-        settleWith(creditor);
-        OptionalLong mark = ClaimReference.markIn(reference);
-        if (mark.isEmpty()) {
-            return reference;
-        }
-        return Stream.concat(
-                        access.monthlies()
-                                .filter(rent -> rent.recipient() == creditor)
-                                .map(Mandate.Monthly::name),
-                        claims.named(creditor, new ClaimKey(debtor, mark.getAsLong(), 0)).stream()
-                                .map(written -> written.getValue().name()))
-                .filter(name -> ClaimKey.markOf(name) == mark.getAsLong()
-                        && !ClaimReference.of(name).equals(name))
-                .findFirst()
-                .orElse(reference);
-    }
-
-    /** A creditor must not catch a rent or a refund with an invoice of its name, and still be owed it. */
-    private SortedMap<ClaimKey, Claim> payableUnder(long creditor, String name) {
-        Optional<Mandate.Monthly> rent = rentCalled(name, creditor);
-        if (rent.isEmpty() && !claims.mayHaveAny(creditor)) {
-            return Collections.emptySortedMap();
-        }
-        ClaimKey named = ClaimKey.of(debtor, name, 0);
-        SortedMap<ClaimKey, Claim> all = openUnder(creditor, named, rent);
-        SortedMap<ClaimKey, Claim> months = all.tailMap(named.withSlot(ClaimKey.slotOf(0)));
-        if (rent.isPresent() || !months.isEmpty()) {
-            return months;
-        }
-        var accepted = new TreeMap<>(all);
-        accepted.values().removeIf(claim -> claim.consent() != Claim.Consent.ACCEPTED);
-        return accepted.isEmpty() ? all : accepted;
-    }
-
-    private SortedMap<ClaimKey, Claim> openUnder(long creditor, ClaimKey named, Optional<Mandate.Monthly> rent) {
-        return open.computeIfAbsent(new Place(creditor, named), _ -> {
-            var all = new TreeMap<ClaimKey, Claim>();
-            rent.ifPresent(found -> claims.monthsOwed(found, Months.latestAt(timeMillis))
-                    .forEach(month -> all.put(
-                            named.withSlot(ClaimKey.slotOf(month)),
-                            Claim.ofRent(found.name(), found.amount(), month))));
-            claims.named(creditor, named).forEach(written -> all.put(written.getKey(), written.getValue()));
-            return all;
-        });
-    }
-
-    private Verdict whyNothingIsOwed(long creditor, String name) {
-        Optional<Mandate.Monthly> rent = rentCalled(name, creditor);
-        Verdict ofMonths = ofSettledMonths(creditor, name);
-        if (rent.isEmpty()) {
-            return claims.mayHaveAny(creditor)
-                    ? ofEndedClaims(creditor, ClaimKey.of(debtor, name, 0), ofMonths)
-                    : ofMonths;
-        }
-
-        // It has yet to begin. The payment may be meant for its first month, or for one before.
-        return ofMonths == Verdict.NO_SUCH_CLAIM ? Verdict.NOT_DUE : ofMonths;
-    }
-
-    /** A month stays settled when its mandate ends. While two are open and only the earlier is, a payment may be meant for either. */
-    private Verdict ofSettledMonths(long creditor, String name) {
-        if (collected.marks().isEmpty() || !collected.mayHaveAny(creditor, Months.earliestAt(timeMillis))) {
-            return Verdict.NO_SUCH_CLAIM;
-        }
-        LongPredicate isSettled = month -> collected.of(name, creditor, month, access) == Collected.Known.SETTLED;
-        if (isSettled.test(Months.latestAt(timeMillis))) {
-            return Verdict.ALREADY_PAID;
-        }
-        return Months.openAt(timeMillis).anyMatch(isSettled) ? Verdict.CANNOT_TELL : Verdict.NO_SUCH_CLAIM;
-    }
-
-    private Verdict ofEndedClaims(long creditor, ClaimKey named, Verdict ofMonths) {
-        if (ofMonths == Verdict.ALREADY_PAID || wasPaid(creditor, named)) {
-            return Verdict.ALREADY_PAID;
-        }
-        return claims.find(creditor, named.withSlot(ClaimKey.REFUND))
-                        .filter(claims::mayBeInherited)
-                        .isPresent()
-                ? Verdict.CANNOT_TELL
-                : ofMonths;
-    }
-
-    private boolean wasPaid(long creditor, ClaimKey named) {
-        return Stream.of(named.withSlot(ClaimKey.INVOICE), named.withSlot(ClaimKey.REFUND))
-                .anyMatch(key -> noted.containsKey(new Place(creditor, key))
-                        || claims.find(creditor, key)
-                                .filter(ended ->
-                                        ended.consent() != Claim.Consent.DECLINED && !claims.mayBeInherited(ended))
-                                .isPresent());
-    }
-
-    /** The exact spelling comes first. */
-    private Optional<Mandate.Monthly> rentCalled(String name, long creditor) {
-        return access.mandates().isEmpty()
-                ? Optional.empty()
-                : access.monthlies()
-                        .filter(rent -> isCalled(rent, name, creditor))
-                        .reduce((first, next) -> next.name().equals(name) ? next : first);
-    }
-
-    private boolean isCalled(Mandate.Monthly rent, String name, long creditor) {
-        return rent.recipient() == creditor && fold(rent.name()).equals(fold(name));
-    }
-
-    private String fold(String name) {
-        return folded.computeIfAbsent(name, PaymentName::fold);
+                .anyMatch(plain ->
+                        PaymentName.same(reference, plain) || PaymentName.same(reference, plain + PaymentName.CHECKED));
     }
 }

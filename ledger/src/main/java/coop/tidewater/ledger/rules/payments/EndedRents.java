@@ -1,111 +1,35 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.ledger.rules.TwinRents;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.claim.Claim;
-import java.util.List;
-import java.util.Optional;
 
-/**
- * A rent that ends or is held leaves a claim for each unpaid month that was over by then. Without room for them, one that ends leaves one
- * claim for all. One that is held notes its last month, which its mandate's room covers, and leaves its claims when it ends.
- */
-public record EndedRents(Trees trees, ClaimBook claims, long timeMillis) {
-    private record Stopped(Mandate.Monthly rent, long lastMonth) {}
-
-    public void accrue(long payer, Access stored, Access changed) {
-        List<Stopped> all = stopped(payer, stored, changed);
-        stored.monthlies()
-                .filter(rent -> endsBesideATwin(rent, stored, changed))
-                .forEach(rent -> claims.setApart(payer, rent));
-        boolean lacksRoom = !claims.hasRoom(
-                payer,
-                all.stream()
-                        .mapToLong(each -> claims.bytesToAccrue(payer, each.rent, each.lastMonth))
-                        .sum());
-        for (Stopped each : all) {
-            if (hasTwin(each.rent, stored) && goesOn(each.rent.onHold(), changed)) {
-                claims.noteTwinOwedThrough(payer, each.rent, each.lastMonth);
-            } else if (!lacksRoom) {
-                claims.accrue(payer, each.rent, each.lastMonth);
-            } else if (each.rent.isDueIn(each.lastMonth)) {
-                accrueWithoutRoom(payer, each, changed);
-            }
-        }
+/** A rent that ends or is held leaves a claim for each unpaid month that had begun everywhere by then. */
+public record EndedRents(ClaimBook claims, long timeMillis) {
+    /** @param before the payer's record, with the access that is stored */
+    public void accrue(long payer, Account before, Access changed) {
+        Access stored = before.extended().orElseThrow();
         stored.monthlies().filter(rent -> !goesOn(rent, changed)).forEach(rent -> {
-            if (hasEnded(rent, changed)) {
-                claims.dropOwedThrough(payer, rent);
+            if (!rent.held()) {
+                claims.accrue(payer, rent, lastMonthOf(payer, before, rent, changed));
             }
             claims.releaseIfQuit(rent.recipient(), payer);
         });
     }
 
-    private void accrueWithoutRoom(long payer, Stopped stopped, Access changed) {
-        if (goesOn(stopped.rent.onHold(), changed)) {
-            claims.noteOwedThrough(payer, stopped.rent, stopped.lastMonth);
-        } else {
-            claims.accrueTogether(payer, stopped.rent, lastUnconfirmed(stopped.rent, stopped.lastMonth, changed));
-        }
-    }
-
-    /** A held rent can be replaced by another, which frees no room for its claim. */
-    public long bytesToReplace(long payer, Access stored, Access changed) {
-        return stored.monthlies().noneMatch(Mandate.Monthly::held)
-                ? 0
-                : stopped(payer, stored, changed).stream()
-                        .filter(each -> each.rent.held())
-                        .mapToLong(each -> Prices.of(Claim.ofRent(each.rent.name(), each.rent.amount(), 0)))
-                        .sum();
-    }
-
-    private List<Stopped> stopped(long payer, Access stored, Access changed) {
-        // Version 1 let a rent name an account that did not exist.
-        return stored.monthlies()
-                .filter(rent -> !goesOn(rent, changed) && trees.hasAccount(rent.recipient()))
-                .flatMap(rent -> lastMonthOf(payer, rent, stored, changed)
-                        .map(last -> new Stopped(
-                                endsBesideATwin(rent, stored, changed) ? TwinRents.apart(rent) : rent, last))
-                        .stream())
-                .toList();
-    }
-
-    private Optional<Long> lastMonthOf(long payer, Mandate.Monthly rent, Access stored, Access changed) {
-        if (rent.held()) {
-            return claims.owedThrough(payer, rent)
-                    .map(last -> lastUnconfirmed(rent, last, changed))
-                    .filter(rent::isDueIn);
-        }
-        long endMillis = goesOn(rent, stored.at(timeMillis))
-                ? timeMillis
-                : stored.pending().orElseThrow().dueMillis();
-        return Optional.of(Math.max(
-                Months.earliestAt(endMillis) - 1,
-                claims.owedThrough(payer, rent).orElse(-1L)));
-    }
-
-    /** A mandate that confirms the rent owes its months from then on. */
-    private static long lastUnconfirmed(Mandate.Monthly rent, long lastMonth, Access access) {
-        return access.monthlies()
-                .filter(later -> !later.held() && later.isFor(rent.name(), rent.recipient(), rent.amount()))
-                .mapToLong(later -> later.nextMonth() - 1)
-                .reduce(lastMonth, Math::min);
-    }
-
-    private boolean endsBesideATwin(Mandate.Monthly rent, Access stored, Access changed) {
-        return !goesOn(rent, changed) && hasEnded(rent, changed) && hasTwin(rent, stored);
-    }
-
-    private boolean hasTwin(Mandate.Monthly rent, Access access) {
-        return TwinRents.of(rent, access).findAny().isPresent();
-    }
-
-    private static boolean hasEnded(Mandate.Monthly rent, Access access) {
-        return access.monthlies().noneMatch(later -> later.isFor(rent.name(), rent.recipient(), rent.amount()));
+    /** One that is held in its first month may be a thief's, so its payer must confirm that month too. */
+    private long lastMonthOf(long payer, Account before, Mandate.Monthly rent, Access changed) {
+        Access stored = before.extended().orElseThrow();
+        Access present = stored.at(timeMillis);
+        boolean stopsNow = goesOn(rent, present);
+        long month = Months.earliestAt(
+                stopsNow ? timeMillis : stored.pending().orElseThrow().dueMillis());
+        boolean isNew = rent.nextMonth() == month
+                && goesOn(rent.onHold(), stopsNow ? changed : present)
+                && claims.tenancies(payer, before, rent.recipient()).stream()
+                        .noneMatch(listed -> listed.name().equals(rent.name()) && listed.hasBegun());
+        return isNew ? month - 1 : month;
     }
 
     private static boolean goesOn(Mandate.Monthly rent, Access access) {

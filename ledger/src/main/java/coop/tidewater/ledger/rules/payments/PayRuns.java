@@ -43,7 +43,8 @@ public final class PayRuns {
                 && RunRecord.find(trees.of(Sorts.RUNS, payer), name).isPresent();
     }
 
-    Verdict pay(ActingAccount payer, Operation.PayBatch batch, List<Operation.Transfer> payable) {
+    /** @param rowsBytes the room that the records of those rows need */
+    Verdict pay(ActingAccount payer, Operation.PayBatch batch, List<Operation.Transfer> payable, long rowsBytes) {
         OptionalLong credits = Operation.PayBatch.sumOf(payable);
         Entries<RunRecord.Key, RunRecord> runs = trees.of(Sorts.RUNS, payer.number());
         Optional<RunRecord> known = RunRecord.find(runs, batch.run().name());
@@ -52,7 +53,7 @@ public final class PayRuns {
         if (verdict != Verdict.DONE) {
             return verdict;
         }
-        if (known.isEmpty() && !meter.limitsOf(payer.account()).allow(Prices.of(run))) {
+        if (!meter.limitsOf(payer.account()).allow(rowsBytes + (known.isEmpty() ? Prices.of(run) : 0))) {
             return Verdict.OVER_BUDGET;
         }
         RunRecord paid = run.withPaid(batch.index(), payable.size() < batch.payments());

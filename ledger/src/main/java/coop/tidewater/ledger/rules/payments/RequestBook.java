@@ -1,104 +1,89 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.ledger.rules.quotas.Meter;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.DroppedRequests;
-import coop.tidewater.protocol.state.PaidRequests;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.tree.Entries;
-import coop.tidewater.protocol.tree.Sorts;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import coop.tidewater.ledger.rules.quotas.Meter;
 import java.util.Optional;
+import coop.tidewater.protocol.claim.PaidLink;
+import coop.tidewater.protocol.state.PaidRequests;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.stream.Stream;
+import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.protocol.action.Verdict;
 
-/** The requests that each account has paid, by their links or by the rows of its runs. */
-public final class RequestBook {
-    private final Records.Array<Account> accounts;
-    private final Trees trees;
-    private final Meter meter;
-    private final long day;
+/**
+ * Records the requests that each account pays. A dated one is kept until it lapses, when no payment can name it any more. One that is known
+ * by its terms alone, and a row with a reference, is kept for ever. Without room for the record, the payment is refused.
+ */
+public record RequestBook(Records records, Trees trees, Meter meter, long timeMillis) {
+    /** For a requester whose clock is fast. */
+    static final long MAX_POSTDATING_SECONDS = 3_600;
 
-    /** A row's mark goes first, since forgetting it puts no other row in doubt. */
-    private final Comparator<PaidRequests.Entry> forgetting;
-
-    public RequestBook(Records records, Trees trees, Meter meter, long timeMillis) {
-        this.day = Claim.dayAt(timeMillis);
-        this.accounts = records.accounts();
-        this.trees = trees;
-        this.meter = meter;
-
-        this.forgetting = Comparator.<PaidRequests.Entry, Boolean>comparing(entry -> !entry.byRow())
-                .thenComparingLong(PaidRequests.Entry::madeSecond);
+    /** That payment, with the record of its link. Marks are hashes, so the records that follow it are a fair sample to sweep. */
+    Plan withLink(long payer, Debt.Request request, Plan payment) {
+        Entries<PaidLink, Boolean> links = trees.of(Sorts.PAID_LINKS, payer);
+        PaidLink link = PaidLink.of(request);
+        List<PaidLink> lapsed = Stream.of(new PaidLink(link.mark(), 0), new PaidLink(link.mark() + 1, 0))
+                .flatMap(first -> links.from(first, ClaimBook.SWEPT).entries().stream())
+                .map(Map.Entry::getKey)
+                .filter(old -> old.hasLapsedAt(timeMillis))
+                .distinct()
+                .toList();
+        long bytes = Prices.REQUEST_BYTES * (1 - lapsed.size());
+        return ifRoom(payer, bytes, payment).then(() -> {
+            lapsed.forEach(links::remove);
+            links.put(link, true);
+            meter.hold(payer, bytes);
+        });
     }
 
-    Optional<PaidRequests.Entry> find(long payer, Operation.PayRequest request) {
-        return trees.of(Sorts.REQUESTS, payer).get(PaidRequests.markOf(request));
+    /** The same with the record of its terms. */
+    Plan withTerms(long payer, Debt.Request request, Plan payment) {
+        return ifRoom(payer, bytesFor(payer, Stream.of(request)), payment).then(() -> noteTerms(payer, request, false));
     }
 
-    PaidRequests summaryOf(long payer) {
-        return trees.of(Sorts.REQUESTS_SUMMARY, payer).get(true).orElse(PaidRequests.NONE);
+    private Plan ifRoom(long payer, long bytes, Plan payment) {
+        return payment.isRefused() || hasRoom(payer, bytes) ? payment : Plan.refused(Verdict.OVER_BUDGET);
     }
 
-    DroppedRequests droppedBy(long payer, boolean byRow) {
-        return summaryOf(payer).completeFromSecond() == 0
-                ? DroppedRequests.NONE
-                : trees.of(Sorts.DROPPED_REQUESTS, payer).get(byRow).orElse(DroppedRequests.OF_VERSION_2);
+    boolean hasRoom(long payer, long bytes) {
+        return meter.limitsOf(records.accounts().get(payer).orElseThrow()).allow(bytes);
     }
 
-    /** Whether those terms may have been paid, by a request or a row, though they have no mark. */
-    boolean mayHaveDropped(long payer, Operation.PayRequest request) {
-        return droppedBy(payer, false).mayHave(request)
-                || droppedBy(payer, true).mayHave(request);
+    long bytesFor(long payer, Stream<Debt.Request> terms) {
+        return Prices.REQUEST_BYTES
+                * terms.map(Debt.Request::mark)
+                        .distinct()
+                        .filter(mark -> trees.of(Sorts.REQUESTS, payer).get(mark).isEmpty())
+                        .count();
     }
 
-    /** It never fails for room. The co-op alone answers for these entries, so that they cost no member a rent. */
-    void note(long payer, Operation.PayRequest request, boolean byRow) {
-        Entries<Long, PaidRequests.Entry> paid = trees.of(Sorts.REQUESTS, payer);
-        long mark = PaidRequests.markOf(request);
-        if (paid.get(mark).isPresent()) {
-            return;
-        }
-        paid.put(mark, new PaidRequests.Entry(request.madeSecond(), byRow));
-        Account account = accounts.get(payer).orElseThrow();
-        PaidRequests before = summaryOf(payer);
-        var after = new PaidRequests(before.completeFromSecond(), before.count() + 1);
-        if (Prices.of(after) > 0 && !meter.limitsOf(account).canSpare(Prices.of(after))) {
-            Map.Entry<Long, PaidRequests.Entry> forgotten = forgetOneNear(mark, paid);
-            after = new PaidRequests(
-                    Math.max(before.completeFromSecond(), forgotten.getValue().madeSecond() + 1), before.count());
-            noteDropped(payer, forgotten);
-        }
-        trees.of(Sorts.REQUESTS_SUMMARY, payer).put(true, after);
-        meter.holdForCoop(account.coop(), Prices.of(after) - Prices.of(before));
+    Optional<PaidRequests.Entry> termsOf(long payer, Debt.Request request) {
+        return trees.of(Sorts.REQUESTS, payer).get(request.mark());
     }
 
-    /** Before the summary changes, which until then says what version 2 dropped. */
-    private void noteDropped(long payer, Map.Entry<Long, PaidRequests.Entry> mark) {
-        Entries<Boolean, DroppedRequests> dropped = trees.of(Sorts.DROPPED_REQUESTS, payer);
-        boolean byRow = mark.getValue().byRow();
-        if (summaryOf(payer).completeFromSecond() == 0) {
-            dropped.put(!byRow, DroppedRequests.NONE);
-        }
-        dropped.put(byRow, droppedBy(payer, byRow).with(mark.getKey()));
+    /** Whether this very request is paid, and not only another on its terms. */
+    boolean hasExactly(long payer, Debt.Request request) {
+        return request.madeSecond() > 0
+                && (trees.of(Sorts.PAID_LINKS, payer).get(PaidLink.of(request)).isPresent()
+                        || termsOf(payer, request)
+                                .filter(paid -> paid.madeSecond() == request.madeSecond())
+                                .isPresent());
     }
 
-    /** Marks are hashes, so those that follow one are a fair sample, on pages that are at hand. */
-    private Map.Entry<Long, PaidRequests.Entry> forgetOneNear(long mark, Entries<Long, PaidRequests.Entry> paid) {
-        var sample =
-                new ArrayList<>(paid.from(mark, PaidRequests.MIN_ENTRIES + 1).entries());
-        if (sample.size() <= PaidRequests.MIN_ENTRIES) {
-            sample.addAll(
-                    paid.from(0L, PaidRequests.MIN_ENTRIES + 1 - sample.size()).entries());
-        }
-        Map.Entry<Long, PaidRequests.Entry> oldest = Collections.min(sample, Map.Entry.comparingByValue(forgetting));
-        paid.remove(oldest.getKey());
-        return oldest;
+    /** The caller has seen to the room. The record counts for every request on those terms that was made until then. */
+    void noteTerms(long payer, Debt.Request request, boolean byRow) {
+        long second = request.madeSecond() > 0 ? request.madeSecond() : timeMillis / 1000;
+        Optional<PaidRequests.Entry> before = termsOf(payer, request);
+        trees.of(Sorts.REQUESTS, payer)
+                .put(
+                        request.mark(),
+                        before.map(old -> new PaidRequests.Entry(Math.max(old.madeSecond(), second), old.byRow() && byRow))
+                                .orElse(new PaidRequests.Entry(second, byRow)));
+        meter.hold(payer, before.isEmpty() ? Prices.REQUEST_BYTES : 0);
     }
 }

@@ -43,7 +43,7 @@ public final class Prices {
     /** To count a ward's votes again, and perhaps to write it, takes about as long as a payment. */
     static final long WARD_BYTES = PAYMENT_BYTES;
 
-    static final long REQUEST_BYTES = 24;
+    public static final long REQUEST_BYTES = 24;
 
     private static final long RUN_BYTES = 80;
     private static final long CLAIM_BYTES = 40;
@@ -140,12 +140,12 @@ public final class Prices {
         return MANDATE_BYTES + mandate.name().getBytes(UTF_8).length;
     }
 
-    /** The first few are free, so that no payment fails for memory. */
+    /** What its co-op answers for, of those that an account paid before version 4. */
     public static long of(PaidRequests requests) {
         return REQUEST_BYTES * Math.max(0, requests.count() - PaidRequests.MIN_ENTRIES);
     }
 
-    /** An open one is in two trees. */
+    /** An open one has room for what it may come to. An ended one keeps the price that older versions charged for it. */
     public static long of(Claim claim) {
         return (claim.isOpen() ? 2 : 1) * (CLAIM_BYTES + claim.name().getBytes(UTF_8).length);
     }

@@ -1,0 +1,101 @@
+package coop.tidewater.ledger.rules.payments;
+
+import coop.tidewater.protocol.state.Account;
+import java.util.ArrayList;
+import coop.tidewater.protocol.claim.Debt;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.ledger.rules.Records;
+import java.util.stream.Stream;
+import coop.tidewater.protocol.action.Verdict;
+
+/** Which rows of one batch can be paid, and why the others cannot. Nothing changes until they are {@linkplain #save saved}. */
+final class BatchRows {
+    private final Records.Array<Account> accounts;
+    private final Plans plans;
+    private final long payer;
+    private final String run;
+    private final PaymentsByName byName;
+
+    /** Officers approve a run by its name, so that is where its payer says that the statement has been searched. */
+    private final boolean isSearched;
+
+    private final boolean hasCollectedAnUnknownRent;
+    private final List<Operation.Transfer> payable = new ArrayList<>();
+    private final Map<Integer, Verdict> skipped = new HashMap<>();
+
+    BatchRows(Records records, Plans plans, long payer, Operation.PayBatch batch) {
+        this.accounts = records.accounts();
+        this.plans = plans;
+        this.payer = payer;
+        this.run = batch.run().name();
+        this.byName = plans.byName(payer);
+        this.isSearched = PaymentName.isChecked(run);
+        this.hasCollectedAnUnknownRent = plans.lost().hasCollectedAnUnknownRent(payer);
+        for (int place = 0; place < batch.payments(); place++) {
+            Operation.Transfer row = batch.rows().get(place);
+            Verdict verdict = judge(row);
+            if (verdict == Verdict.DONE) {
+                payable.add(row);
+            } else {
+                skipped.put(place, verdict);
+            }
+        }
+    }
+
+    /** What is owed comes first: a request's record does not say which month or part it was for. */
+    private Verdict judge(Operation.Transfer row) {
+        if (accounts.get(row.recipient()).filter(Account::isRetired).isPresent()) {
+            return Verdict.ACCOUNT_CLOSED;
+        }
+        Verdict verdict = byName.payRow(row, run);
+        if (verdict != Verdict.NO_SUCH_CLAIM) {
+            return verdict;
+        }
+        boolean isNamed = !row.reference().isEmpty();
+        if (isNamed && hasPaidARequestLike(termsOf(row))) {
+            return Verdict.ALREADY_PAID;
+        }
+        boolean isInDoubt =
+                hasCollectedAnUnknownRent || (isNamed && plans.lost().mayHaveDroppedARequestLike(payer, termsOf(row)));
+        return isInDoubt && !isSearched ? Verdict.CANNOT_TELL : Verdict.DONE;
+    }
+
+    /** Another row does not count, since next month's wage may have the same terms. */
+    private boolean hasPaidARequestLike(Debt.Request terms) {
+        return plans.requests()
+                        .termsOf(payer, terms)
+                        .filter(paid -> !paid.byRow())
+                        .isPresent()
+                || plans.debts().of(payer).hasPaidALinkLike(terms);
+    }
+
+    List<Operation.Transfer> payable() {
+        return payable;
+    }
+
+    Map<Integer, Verdict> skipped() {
+        return skipped;
+    }
+
+    /** The room that their records need. */
+    long bytes() {
+        return plans.requests().bytesFor(payer, named());
+    }
+
+    void save() {
+        named().forEach(terms -> plans.requests().noteTerms(payer, terms, true));
+        byName.save();
+    }
+
+    private Stream<Debt.Request> named() {
+        return payable.stream().filter(row -> !row.reference().isEmpty()).map(this::termsOf);
+    }
+
+    private Debt.Request termsOf(Operation.Transfer row) {
+        return new Debt.Request(row.recipient(), row.reference(), row.amount(), plans.debts().timeMillis() / 1000);
+    }
+}

@@ -1,0 +1,164 @@
+package coop.tidewater.ledger.rules.payments;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.ledger.rules.access.AccessLists;
+import coop.tidewater.protocol.state.Account;
+import java.util.ArrayList;
+import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
+import java.util.Comparator;
+import coop.tidewater.protocol.tree.Entries;
+import java.util.List;
+import coop.tidewater.protocol.access.Mandate;
+import java.util.Map;
+import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.protocol.access.Months;
+import java.util.Optional;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.quota.Quota;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.stream.Stream;
+import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.VersionEnds;
+
+/** Converts, once, the few records of versions 1 to 3 that the book has no place for. It opens the trees of few accounts. */
+public final class DebtsOfVersion3 {
+    private final Records.Array<Account> accounts;
+    private final Trees trees;
+    private final Meter meter;
+    private final ClaimBook claims;
+    private final long timeMillis;
+    private final long lastMillisOfVersion2;
+
+    /** Only a version 2 that ran for so long can have forgotten a refund. */
+    private final boolean hasForgottenRefunds;
+
+    public DebtsOfVersion3(Records records, Trees trees, Meter meter, BlockContext block) {
+        this.accounts = records.accounts();
+        this.trees = trees;
+        this.meter = meter;
+        this.timeMillis = block.timeMillis();
+        this.claims = new ClaimBook(records, trees, meter, timeMillis);
+        VersionEnds ends = block.versionEnds();
+        this.lastMillisOfVersion2 = ends.secondMillis();
+        long firstDay = Claim.dayAt(Math.max(ends.firstMillis(), block.genesis().timeMillis()));
+        this.hasForgottenRefunds = Claim.dayAt(lastMillisOfVersion2) - firstDay > Claim.KEPT_DAYS;
+    }
+
+    /** @param account as the older version left it */
+    public void convert(long number, Account account) {
+        if (account.extended().isPresent()) {
+            convertRents(number, account, account.extended().get());
+        }
+        if (hasForgottenRefunds && account.isCreditor()) {
+            Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
+                    .flatMap(sort -> all(trees.of(sort, number)).stream())
+                    .filter(claim -> claim.getKey().slot() == ClaimKey.INVOICE
+                            && claim.getKey().party() != ClaimKey.ANYBODY
+                            && claim.getValue().paid() > 0)
+                    .forEach(invoice -> checkRefund(number, invoice.getKey(), invoice.getValue()));
+        }
+    }
+
+    /** Version 1 allowed two rents to one landlord that differ only in spelling. Equal amounts were one rent, and others get names of their own. */
+    private void convertRents(long tenant, Account account, Access stored) {
+        var kept = new ArrayList<Mandate>();
+        for (Mandate mandate : stored.mandates()) {
+            if (!(mandate instanceof Mandate.Monthly rent) || !trees.hasAccount(rent.recipient())) {
+                kept.add(mandate);
+                continue;
+            }
+            List<Mandate.Monthly> twins = stored.monthlies()
+                    .filter(other ->
+                            other.recipient() == rent.recipient() && PaymentName.same(other.name(), rent.name()))
+                    .sorted(Comparator.comparingLong(Mandate.Monthly::nextMonth))
+                    .toList();
+            if (twins.stream().filter(other -> other.amount() == rent.amount()).findFirst().orElseThrow().equals(rent)) {
+                kept.add(twins.getFirst().equals(rent) ? rent : setApart(tenant, rent));
+            }
+        }
+        Access access = new Access(stored.keys(), stored.board(), stored.votes(), stored.pending(), stored.pause(), kept);
+        if (!access.equals(stored)) {
+            accounts.change(tenant, found -> found.withCollected(found.collected().explainedBy(stored)).withAccess(access));
+            new AccessLists(trees, claims).update(tenant, Optional.of(stored), accounts.get(tenant).orElseThrow());
+            meter.hold(tenant, Prices.of(access) - Prices.of(stored));
+        }
+        if (mayHaveNotes(account, stored)) {
+            all(trees.of(Sorts.OWED_THROUGH, tenant))
+                    .forEach(note -> writeNotedMonths(tenant, stored, access, note.getKey(), note.getValue()));
+        }
+    }
+
+    private Mandate.Monthly setApart(long tenant, Mandate.Monthly rent) {
+        Mandate.Monthly apart = apart(rent);
+        for (Map.Entry<ClaimKey, Claim> each : claims.named(rent.recipient(), ClaimKey.of(tenant, rent.name(), 0))) {
+            Claim month = each.getValue();
+            if (each.getKey().isOfRent() && month.name().equals(rent.name()) && month.amount() == rent.amount()) {
+                claims.remove(rent.recipient(), each.getKey());
+                ClaimKey key = ClaimKey.of(tenant, apart.name(), each.getKey().slot());
+                claims.put(rent.recipient(), key, month.withName(apart.name()));
+            }
+        }
+        return apart;
+    }
+
+    private static Mandate.Monthly apart(Mandate.Monthly rent) {
+        String name = ClaimReference.of(rent.name()) + " (" + rent.amount() + ")";
+        return new Mandate.Monthly(rent.key(), name, rent.recipient(), rent.amount(), rent.nextMonth(), rent.held());
+    }
+
+    /** Version 3 noted only the last owed month of a rent that was held, or that bounced while its payer had no room. */
+    private boolean mayHaveNotes(Account account, Access stored) {
+        boolean isFull = account.usage().of(Quota.MEMORY) > Prices.SHARE_BYTES / 2;
+        return account.tree().isPresent()
+                && stored.monthlies()
+                        .anyMatch(rent -> rent.held() || (isFull && rent.isDueIn(Months.latestAt(timeMillis))));
+    }
+
+    /** A twin's note has its amount in place of the slot. */
+    private void writeNotedMonths(long tenant, Access stored, Access converted, ClaimKey note, long lastMonth) {
+        stored.monthlies()
+                .filter(rent -> ClaimKey.of(rent.recipient(), rent.name(), 0).hasNameOf(note)
+                        && (note.slot() == 0 || note.slot() == rent.amount()))
+                .flatMap(rent -> Stream.of(rent, apart(rent)))
+                .filter(converted.mandates()::contains)
+                .forEach(rent -> claims.accrue(tenant, rent, lastMonth));
+        trees.of(Sorts.OWED_THROUGH, tenant).remove(note);
+        trees.of(Sorts.CLAIMED_THROUGH, note.party()).remove(note.withParty(tenant));
+    }
+
+    /** Version 2 dropped a refund before its invoice, and let a new invoice inherit the lapsed refund of an earlier one with its name. */
+    private void checkRefund(long seller, ClaimKey key, Claim invoice) {
+        ClaimKey refundKey = key.withParty(seller).withSlot(ClaimKey.REFUND);
+        Claim refund = claims.find(key.party(), refundKey).orElse(null);
+        if (refund != null && !refund.hasLapsedAt(lastMillisOfVersion2)) {
+            return;
+        }
+        if (refund == null || canBeRefundOf(invoice, refund)) {
+            trees.of(Sorts.DOUBTFUL_REFUNDS, seller).put(key, true);
+        } else {
+            claims.remove(key.party(), refundKey);
+        }
+    }
+
+    /** A whole invoice cannot have been refunded before the day on which it was paid. */
+    private static boolean canBeRefundOf(Claim invoice, Claim refund) {
+        return refund.amount() <= invoice.paid()
+                && (refund.amount() < invoice.amount() || invoice.day() <= refund.day());
+    }
+
+    private static <V> List<Map.Entry<ClaimKey, V>> all(Entries<ClaimKey, V> entries) {
+        var all = new ArrayList<Map.Entry<ClaimKey, V>>();
+        Optional<ClaimKey> next = Optional.of(ClaimKey.firstOf(ClaimKey.ANYBODY));
+        while (next.isPresent()) {
+            Entries.Range<ClaimKey, V> part = entries.from(next.get(), Integer.MAX_VALUE);
+            all.addAll(part.entries());
+            next = part.next();
+        }
+        return all;
+    }
+}

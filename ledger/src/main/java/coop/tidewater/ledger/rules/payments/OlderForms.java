@@ -1,0 +1,78 @@
+package coop.tidewater.ledger.rules.payments;
+
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.action.Operation;
+import java.util.Optional;
+import java.util.OptionalLong;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.Verdict;
+
+/**
+ * Gives operations 35 and 60 their meaning in the book. They name no month and no part, and their signers date a repeat anew, so they are
+ * paid once for their terms. They get only verdicts that the programs which sign them know.
+ */
+record OlderForms(Plans plans) {
+    Plan of(long payer, Operation.PayRequest asked) {
+        ClaimCode code = ClaimCode.in(asked.madeSecond()).orElse(null);
+        if (code == null) {
+            boolean isSearched = asked.isSearched();
+            return plans.ofTerms(
+                    payer, asked.request(), isSearched, () -> plans.ofTransfer(payer, asked.transfer(), isSearched));
+        }
+        if (code.equals(new ClaimCode(payer, 0))) {
+            return plans.ofName(payer, asked.transfer());
+        }
+        if (asked.reference().isEmpty() || code.debtor() >= Integer.MAX_VALUE) {
+            return Plan.refused(Verdict.NO_SUCH_CLAIM);
+        }
+        var invoice = new Debt.Invoice(asked.recipient(), asked.reference(), code.debtor(), code.secret());
+        return plans.ofClaim(payer, invoice, OptionalLong.empty(), asked.amount());
+    }
+
+    Plan of(Operation.PayFrom asked) {
+        long treasury = asked.treasury();
+        Operation.PayRequest signed = asked.invoice();
+        // Officers agree on no code, so only the treasury's own debts can be told from what they agree on.
+        Optional<ClaimCode> code = ClaimCode.in(signed.madeSecond());
+        if (code.filter(given -> given.debtor() != treasury).isPresent()) {
+            return Plan.refused(Verdict.NO_SUCH_CLAIM);
+        }
+        boolean isForAClaim = code.isPresent() || asked.left() > 0;
+        Operation.Transfer meant = asMeant(treasury, signed.transfer(), isForAClaim);
+        long made = isForAClaim ? 0 : signed.request().madeSecond();
+        var request = new Debt.Request(meant.recipient(), meant.reference(), meant.amount(), made);
+        if (asked.left() > 0) {
+            // Paying changes what is left, and that stops a repeat.
+            return plans.byName(treasury).owedUnder(meant) == asked.left()
+                    ? plans.requests().withTerms(treasury, request, plans.ofName(treasury, meant))
+                    : Plan.refused(Verdict.NO_SUCH_CLAIM);
+        }
+        boolean isChecked = PaymentName.isChecked(signed.reference());
+        if (isChecked && !meant.equals(signed.transfer())
+                && plans.debts().of(treasury).hasPaidTermsOf(request.withName(signed.reference()))) {
+            return Plan.refused(Verdict.ALREADY_PAID);
+        }
+        return plans.ofTerms(
+                treasury,
+                request,
+                isChecked,
+                () -> isForAClaim ? plans.ofName(treasury, meant) : plans.ofTransfer(treasury, meant, isChecked));
+    }
+
+    /** "No. 7 (checked)" was how a treasury said of "No. 7" that it had searched its statement, unless a claim has that very name. */
+    private Operation.Transfer asMeant(long treasury, Operation.Transfer payment, boolean isForAClaim) {
+        if (!PaymentName.isChecked(payment.reference())) {
+            return payment;
+        }
+        var plain = new Operation.Transfer(
+                payment.recipient(), payment.amount(), PaymentName.withoutChecked(payment.reference()));
+        boolean isLiteral = PaymentName.fold(plain.reference()).isEmpty()
+                || (namesAClaim(treasury, payment) && (isForAClaim || !namesAClaim(treasury, plain)));
+        return isLiteral ? payment : plain;
+    }
+
+    private boolean namesAClaim(long payer, Operation.Transfer payment) {
+        return plans.byName(payer).pay(payment) != Verdict.NO_SUCH_CLAIM;
+    }
+}

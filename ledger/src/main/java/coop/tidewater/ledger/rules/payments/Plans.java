@@ -1,0 +1,139 @@
+package coop.tidewater.ledger.rules.payments;
+
+import coop.tidewater.protocol.claim.Book;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.Operation;
+import java.util.OptionalLong;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.claim.PaidLink;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import java.util.function.Supplier;
+import coop.tidewater.protocol.action.Verdict;
+
+/** Works out what each kind of payment would pay. It moves no credit, and asks nobody's consent: that is for the {@link PaymentRules}. */
+public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayRuns runs) {
+    PaymentsByName byName(long payer) {
+        return new PaymentsByName(debts, lost, payer);
+    }
+
+    /** One that names its debt. */
+    Plan of(Operation.PayDebt asked) {
+        return switch (asked.debt()) {
+            case Debt.Claimed debt -> ofClaim(asked.payer(), debt, OptionalLong.of(asked.paid()), asked.amount());
+            case Debt.Request request -> {
+                Supplier<Plan> payment = () -> ofTransfer(asked.payer(), request.transfer(), asked.searched());
+                yield debts.of(asked.payer()).isDated(request)
+                        ? ofLink(asked.payer(), request, asked.searched(), payment)
+                        : ofTerms(asked.payer(), request, asked.searched(), payment);
+            }
+        };
+    }
+
+    /** @param paid what the payer takes to be paid so far, if it says */
+    Plan ofClaim(long payer, Debt.Claimed debt, OptionalLong paid, long amount) {
+        Book book = debts.between(payer, debt.creditor());
+        Claim claim = book.find(debt)
+                .filter(found -> found.consent() != Claim.Consent.DECLINED)
+                .orElse(null);
+        if (claim == null) {
+            boolean hasRent = debt instanceof Debt.Month
+                    && book.rentCalled(debt.name(), debt.creditor()).isPresent();
+            return Plan.refused(hasRent ? Verdict.NOT_DUE : Verdict.NO_SUCH_CLAIM);
+        }
+        if (!claim.isOpen()) {
+            return Plan.refused(Verdict.ALREADY_PAID);
+        }
+        if (paid.orElse(claim.paid()) != claim.paid()) {
+            return Plan.refused(new Outcome(Verdict.PAID_MEANWHILE, OptionalLong.of(claim.paid())));
+        }
+        if (amount > claim.left()) {
+            return Plan.refused(Verdict.BEYOND_CLAIM);
+        }
+        Verdict ofMonth = debt instanceof Debt.Month month ? checkAhead(book, month, claim) : Verdict.DONE;
+        return ofMonth == Verdict.DONE
+                ? Plan.owed(() -> debts.put(debt.creditor(), debt.keyFor(payer), claim.withPayment(amount)))
+                : Plan.refused(ofMonth);
+    }
+
+    /** Months that have not begun are paid in their order, so that none is written down as owed before its time. Each needs room. */
+    private Verdict checkAhead(Book book, Debt.Month debt, Claim claim) {
+        if (debt.month() <= Months.latestAt(book.timeMillis())) {
+            return Verdict.DONE;
+        }
+        boolean isItsTurn = book.rentCalled(debt.name(), debt.creditor())
+                .map(rent -> debt.month() <= Book.nextToPayAhead(rent, book.timeMillis()))
+                .orElse(true);
+        if (!isItsTurn) {
+            return Verdict.NOT_DUE;
+        }
+        return claim.paid() > 0 || requests.hasRoom(book.payer(), Prices.of(claim))
+                ? Verdict.DONE
+                : Verdict.OVER_BUDGET;
+    }
+
+    /** One that gives only a reference. If that is no debt's name, it is an ordinary payment. */
+    Plan ofTransfer(long payer, Operation.Transfer transfer, boolean isSearched) {
+        Plan plan = ofName(payer, transfer);
+        if (plan.outcome().verdict() != Verdict.NO_SUCH_CLAIM) {
+            return plan;
+        }
+        boolean isInDoubt = !isSearched
+                && !transfer.reference().isEmpty()
+                && lost.hasCollectedAnUnknownRent(payer)
+                && !PaymentName.isChecked(transfer.reference());
+        return isInDoubt ? Plan.refused(Verdict.CANNOT_TELL) : Plan.ORDINARY;
+    }
+
+    /** The same for one that pays a debt or nothing. */
+    Plan ofName(long payer, Operation.Transfer transfer) {
+        PaymentsByName payments = byName(payer);
+        Verdict verdict = payments.pay(transfer);
+        return verdict == Verdict.DONE ? Plan.owed(payments::save) : Plan.refused(verdict);
+    }
+
+    /** That payment, made once for a dated request. */
+    private Plan ofLink(long payer, Debt.Request request, boolean isSearched, Supplier<Plan> payment) {
+        if (!debts.of(payer).find(request).orElseThrow().isOpen()) {
+            return ofRepeat(payer, request);
+        }
+        Verdict verdict = checkUnpaid(payer, request, true, isSearched);
+        return verdict == Verdict.DONE ? requests.withLink(payer, request, payment.get()) : Plan.refused(verdict);
+    }
+
+    /** That payment, made once for the request's creditor, amount and name, whatever its date. */
+    Plan ofTerms(long payer, Debt.Request request, boolean isSearched, Supplier<Plan> payment) {
+        if (debts.of(payer).hasPaidTermsOf(request)) {
+            return ofRepeat(payer, request);
+        }
+        // The rows without a reference bear their run's name, and the ledger does not keep them.
+        Verdict verdict = runs.exists(payer, request.name())
+                ? Verdict.REQUEST_TOO_OLD
+                : checkUnpaid(payer, request, false, isSearched);
+        return verdict == Verdict.DONE ? requests.withTerms(payer, request, payment.get()) : Plan.refused(verdict);
+    }
+
+    /** What was paid on the same terms may have been an earlier month or part, so what is owed now is not called paid. */
+    private Plan ofRepeat(long payer, Debt.Request request) {
+        boolean mayBeAnother =
+                !requests.hasExactly(payer, request) && byName(payer).owedUnder(request.transfer()) > 0;
+        return Plan.refused(mayBeAnother ? Verdict.CLAIM_EXISTS : Verdict.ALREADY_PAID);
+    }
+
+    /** For a request that has no record. */
+    private Verdict checkUnpaid(long payer, Debt.Request request, boolean isKnownByDate, boolean isSearched) {
+        Book book = debts.of(payer);
+        if (book.isDated(request) && PaidLink.of(request).hasLapsedAt(book.timeMillis())) {
+            return Verdict.REQUEST_TOO_OLD;
+        }
+        if (request.madeSecond() > book.timeMillis() / 1000 + RequestBook.MAX_POSTDATING_SECONDS) {
+            return Verdict.NOT_DUE;
+        }
+        boolean isInDoubt = !isSearched
+                && ((lost.mayBeOfVersion1(request) && !book.access().board().areOfficers())
+                        || lost.mayHaveDropped(payer, request, isKnownByDate));
+        return isInDoubt ? Verdict.CANNOT_TELL : Verdict.DONE;
+    }
+}
