@@ -225,7 +225,7 @@ public final class AccessRules {
     }
 
     /** The same for one whose room is seen to, and which is never refused. */
-    Verdict storePrepaid(long number, Access access) {
+    public Verdict storePrepaid(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
         long moreBytes = growthOf(number, account, access);
         Account changed = account.withAccess(access);
