@@ -31,6 +31,11 @@ public record PaidRequests(long completeFromSecond, long count) {
         }
     }
 
+    /** Whether version 3 refuses it as too old. */
+    public boolean mayHaveForgotten(Operation.PayRequest request) {
+        return request.madeSecond() < completeFromSecond;
+    }
+
     /** The key of its entry. A request without a name is known by its time. */
     public static long markOf(Operation.PayRequest request) {
         return request.request().mark();

@@ -40,7 +40,7 @@ record OlderForms(Plans plans) {
         }
         boolean isForAClaim = code.isPresent() || asked.left() > 0;
         Operation.Transfer meant = asMeant(treasury, signed.transfer(), isForAClaim);
-        long made = isForAClaim ? 0 : signed.request().madeSecond();
+        long made = isForAClaim ? plans.debts().timeMillis() / 1000 : signed.request().madeSecond();
         var request = new Debt.Request(meant.recipient(), meant.reference(), meant.amount(), made);
         if (asked.left() > 0) {
             // Paying changes what is left, and that stops a repeat.
