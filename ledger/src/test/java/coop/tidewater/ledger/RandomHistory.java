@@ -19,7 +19,6 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Post;
@@ -57,13 +56,7 @@ final class RandomHistory {
         this.random = new Random(seed);
         for (int height = 1; height <= blocks; height++) {
             town.pass(random.nextInt(100));
-            var rules = new LedgerRules(
-                    naive,
-                    town.genesis.discipline(),
-                    Committee.of(town.genesis),
-                    height,
-                    town.nowMillis(),
-                    VersionEnds.NONE);
+            LedgerRules rules = town.rulesOver(naive, height, steps.stream().mapToLong(past -> new BlockBody(List.of(), past.entries).leaves().size()).sum(), steps.isEmpty() ? town.genesis.timeMillis() : steps.getLast().timeMillis);
             var step = new Step(town.nowMillis(), new ArrayList<>(), new ArrayList<>(), Hash.ZERO);
             for (int left = random.nextInt(4) == 0 ? 0 : random.nextInt(120); left > 0; left--) {
                 Action action =
@@ -75,14 +68,7 @@ final class RandomHistory {
             }
             rules.close();
             List<BlockBody.Leaf> leaves = new BlockBody(List.of(), step.entries).leaves();
-            rules.keepHistory(
-                    steps.stream()
-                            .mapToLong(past -> new BlockBody(List.of(), past.entries)
-                                    .leaves()
-                                    .size())
-                            .sum(),
-                    steps.isEmpty() ? town.genesis.timeMillis() : steps.getLast().timeMillis,
-                    leaves.size());
+            rules.keepHistory(leaves.size());
             naive.addLines(leaves, town.nowMillis());
             steps.add(new Step(step.timeMillis, step.actions, step.entries, naive.root()));
         }
@@ -121,8 +107,7 @@ final class RandomHistory {
                         page -> naive.pageList.get((int) page),
                         LedgerRules.memoryFor(action, signer),
                         () -> false,
-                        town.nowMillis(),
-                        naive.version())
+                        town.nowMillis())
                 .obstacle()
                 .ifPresent(over -> passedOver.add(over.quota()));
     }

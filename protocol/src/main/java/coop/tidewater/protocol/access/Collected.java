@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * The rents that an account has settled for the last month for which it settled any, and for the month before. So it covers both months
+ * What versions 1 to 3 left. The rents that an account had settled for the last month for which it settled any, and for the month before. So it covers both months
  * that can be open at once. It outlives their mandates, so that nothing pays such a month again.
  *
  * @param marks one for each name, recipient and month. Those of earlier versions are a hash of name and recipient together
@@ -107,25 +107,6 @@ public record Collected(long month, List<Long> marks) {
         return marks.stream().anyMatch(mark -> isOf(mark & ~EARLIER, name, recipient));
     }
 
-    public boolean hasRoomIn(long settled) {
-        return marksOf(settled).size() < MAX_MARKS_OF_MONTH;
-    }
-
-    /** It is unchanged for a month that is too old, or has no {@linkplain #hasRoomIn room}. */
-    public Collected with(String name, long recipient, long settled) {
-        long mark = markOf(ClaimKey.markOf(name), recipient);
-        if (settled < month - 1 || !hasRoomIn(settled) || marksOf(settled).contains(mark)) {
-            return this;
-        }
-        Stream<Long> kept = settled <= month
-                ? marks.stream()
-                : marksOf(settled - 1).stream().map(old -> old | EARLIER);
-        return new Collected(
-                Math.max(month, settled),
-                Stream.concat(kept, Stream.of(settled < month ? mark | EARLIER : mark))
-                        .toList());
-    }
-
     /** With today's mark for each older one that belongs to one of these mandates. Once a mandate has ended, nothing else explains it. */
     public Collected explainedBy(Access payer) {
         return marks.stream().allMatch(mark -> recipientOf(mark) >= 0)
@@ -142,40 +123,6 @@ public record Collected(long month, List<Long> marks) {
                                         .findFirst()
                                         .orElse(mark))
                                 .toList());
-    }
-
-    /** Version 1's guess. */
-    boolean mayHaveInVersion1(Mandate.Monthly payment, long asked) {
-        return asked == month && coversInVersion2(speltMarkOf(payment.name(), payment.recipient()));
-    }
-
-    /** Version 2's guess. It may take a payment for made that was not, but never the reverse. */
-    public boolean mayHaveInVersion2(Mandate.Monthly payment, long asked, Access payer) {
-        if (asked != month) {
-            return asked < month;
-        }
-        long folded = foldedMarkOf(payment.name(), payment.recipient());
-        return coversInVersion2(folded)
-                || marks.stream()
-                        .anyMatch(mark -> mark < FOLDED
-                                && payer.monthlies()
-                                        .noneMatch(other -> mark == speltMarkOf(other.name(), other.recipient())
-                                                && foldedMarkOf(other.name(), other.recipient()) != folded));
-    }
-
-    /** Version 2 keeps only one month, in which a full list stands for all. */
-    public Collected withInVersion2(String name, long recipient, long settled) {
-        long mark = foldedMarkOf(name, recipient);
-        if (settled < month || (settled == month && coversInVersion2(mark))) {
-            return this;
-        }
-        return new Collected(
-                settled,
-                Stream.concat(marksOf(settled).stream(), Stream.of(mark)).toList());
-    }
-
-    private boolean coversInVersion2(long mark) {
-        return marks.size() == Access.MAX_MANDATES || marks.contains(mark);
     }
 
     private List<Long> marksOf(long asked) {

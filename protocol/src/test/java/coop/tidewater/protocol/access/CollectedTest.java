@@ -1,10 +1,12 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.claim.ClaimKey;
 import static coop.tidewater.protocol.access.Collected.Known.SETTLED;
 import static coop.tidewater.protocol.access.Collected.Known.UNKNOWN;
 import static coop.tidewater.protocol.access.Collected.Known.UNSETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -23,7 +25,7 @@ class CollectedTest {
         Access plain = Access.of(SigningKey.generate().publicKey());
         Access renting = plain.withMandate(
                 "Rent", Optional.of(new Mandate.Monthly(plain.keys().getFirst(), "Rent", 7, 50, 5)));
-        Collected settled = Collected.NONE.withInVersion2("Rent", 7, 4);
+        Collected settled = ofVersion2("Rent", 7, 4);
 
         assertThat(List.of(
                         settled.hasEndedBesides("Studio", 7, 4, plain, () -> true),
@@ -38,13 +40,6 @@ class CollectedTest {
         var collected = new Collected(MONTH, List.of((long) spelt));
         Access ended = Access.of(KEY);
         Access standing = ended.carrying(new Motion.Grant(monthly("Rent")));
-
-        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH, ended)).isTrue();
-        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH, standing))
-                .isTrue();
-        assertThat(collected.mayHaveInVersion2(monthly("Gas"), MONTH, standing)).isFalse();
-        assertThat(collected.mayHaveInVersion2(monthly("rent"), MONTH + 1, ended))
-                .isFalse();
 
         assertThat(collected.of("rent", 9, MONTH, standing)).isEqualTo(SETTLED);
         assertThat(collected.explainedBy(standing).of("rent", 9, MONTH, ended)).isEqualTo(SETTLED);
@@ -69,17 +64,30 @@ class CollectedTest {
     @Test
     void bothMonthsThatCanBeOpenAreKnown() {
         Access none = Access.of(KEY);
-        Collected collected = Collected.NONE
-                .withInVersion2("Rent", 9, MONTH)
-                .with("Gas", 8, MONTH + 1)
-                .with("Shed", 9, MONTH);
+        long earlier = 1L << 25;
+        var collected = new Collected(
+                MONTH + 1,
+                List.of(
+                        earlier | ofVersion2("Rent", 9, MONTH).marks().getFirst(),
+                        markOfVersion3("Gas", 8),
+                        earlier | markOfVersion3("Shed", 9)));
 
         assertThat(Stream.of("Rent", "shed", "Gas").map(name -> collected.of(name, 9, MONTH, none)))
                 .containsExactly(SETTLED, SETTLED, UNSETTLED);
         assertThat(Stream.of("Rent", "Gas").map(name -> collected.of(name, 8, MONTH + 1, none)))
                 .containsExactly(UNSETTLED, SETTLED);
         assertThat(collected.of("Rent", 9, MONTH - 1, none)).isEqualTo(UNKNOWN);
-        assertThat(collected.with("Gas", 8, MONTH + 3).marks()).hasSize(1);
+    }
+
+    private static long markOfVersion3(String name, long recipient) {
+        return (recipient + 1) << 26 | ClaimKey.markOf(name) >>> 40;
+    }
+
+    private static Collected ofVersion2(String name, long recipient, long month) {
+        long hash = Hash.of(new Encoder().text(PaymentName.fold(name)).varint(recipient))
+                        .first()
+                >>> 40;
+        return new Collected(month, List.of(1L << 24 | hash));
     }
 
     private static Mandate.Monthly monthly(String name) {

@@ -38,13 +38,14 @@ public final class AccessRules {
     private final Meter meter;
     private final Electorate electorate;
     private final Wards wards;
+    private final ClaimBook claims;
     private final EndedRents endedRents;
     private int settled;
 
-    public AccessRules(
-            Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
-        this.endedRents = new EndedRents(trees, claims, electorate.timeMillis(), records.version());
-        this.lists = new AccessLists(trees, records.version());
+    public AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
+        this.endedRents = new EndedRents(claims, electorate.timeMillis());
+        this.lists = new AccessLists(trees, claims);
+        this.claims = claims;
         this.records = records;
         this.trees = trees;
         this.meter = meter;
@@ -102,9 +103,7 @@ public final class AccessRules {
             return Outcome.of(Verdict.ANOTHER_STEWARD);
         }
         Access offered = Access.offered(
-                offer.newKey().key(),
-                electorate.timeMillis() + 1000 * offer.lifeSeconds(),
-                records.isSince(Version.THIRD) ? OptionalLong.of(steward) : OptionalLong.empty());
+                offer.newKey().key(), electorate.timeMillis() + 1000 * offer.lifeSeconds(), OptionalLong.of(steward));
         records.accounts().set(number, account.withAccess(offered));
         meter.hold(
                 number, Prices.of(offered) - account.extended().map(Prices::of).orElse(0L));
@@ -132,29 +131,39 @@ public final class AccessRules {
                         && records.accounts().get(allowance.bookkeeper()).isEmpty())) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
-        if (motion instanceof Motion.Grant(Mandate.Monthly rent)
-                && (isClosed(rent.recipient()) || (records.isSince(Version.THIRD) && isClosed(ward)))) {
+        if (motion instanceof Motion.Grant(Mandate.Monthly rent) && (isClosed(rent.recipient()) || isClosed(ward))) {
             return Verdict.ACCOUNT_CLOSED;
         }
-        return change(signer, ward, voter -> withoutBackdating(ward, voter.vote(ward, motion)));
+        return change(signer, ward, voter -> {
+ Voter.Result result = withoutBackdating(ward, voter.vote(ward, motion));
+ return result.verdict() == Verdict.DONE && motion instanceof Motion.Grant(Mandate.Monthly rent) && hasASettledMonth(ward, rent)
+   ? new Voter.Result(Verdict.NOT_DUE, result.access()) : result;
+});
     }
 
     private boolean isClosed(long account) {
         return records.accounts().get(account).filter(Account::isClosed).isPresent();
     }
 
-    /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
     private Voter.Result withoutBackdating(long ward, Voter.Result result) {
         Access before = electorate.accessOf(ward);
         return new Voter.Result(
                 result.verdict(),
-                result.access()
-                        .withMonthlies(rent -> before.mandates().contains(rent)
-                                ? rent
-                                : rent.notBefore(before.monthlies()
-                                        .filter(old -> old.isFor(rent.name(), rent.recipient(), rent.amount()))
-                                        .mapToLong(Mandate.Monthly::nextMonth)
-                                        .reduce(Months.earliestAt(electorate.timeMillis()), Math::min))));
+                result.access().withMonthlies(rent -> before.mandates().contains(rent) ? rent : asGranted(rent, before)));
+    }
+
+    /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
+    private Mandate.Monthly asGranted(Mandate.Monthly rent, Access before) {
+        return rent.notBefore(before.monthlies()
+                .filter(old -> old.isFor(rent.name(), rent.recipient(), rent.amount()))
+                .mapToLong(Mandate.Monthly::nextMonth)
+                .reduce(Months.earliestAt(electorate.timeMillis()), Math::min));
+    }
+
+    /** It would owe that month again. */
+    private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
+        long firstMonth = asGranted(rent, electorate.accessOf(payer)).nextMonth();
+        return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth).isPresent();
     }
 
     /** An officer's vote for what its caller is to do. It is <em>done</em> only if that makes the quorum. */
@@ -198,10 +207,7 @@ public final class AccessRules {
     /** Every change that an action makes to an access comes here. It is refused only if it would grow, and there is no room. */
     public Verdict store(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
-        long moreBytes = growthOf(number, account, access)
-                + account.extended()
-                        .map(stored -> endedRents.bytesToReplace(number, stored, access))
-                        .orElse(0L);
+        long moreBytes = growthOf(number, account, access);
         return moreBytes > 0 && !meter.limitsOf(account).allow(moreBytes)
                 ? Verdict.OVER_BUDGET
                 : storePrepaid(number, access);
@@ -219,18 +225,20 @@ public final class AccessRules {
     }
 
     /** The same for one whose room is seen to, and which is never refused. */
-    Verdict storePrepaid(long number, Access access) {
+    public Verdict storePrepaid(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
         long moreBytes = growthOf(number, account, access);
         Account changed = account.withAccess(access);
-        if (records.isSince(Version.THIRD) && account.extended().isPresent()) {
+        if (account.extended().isPresent()) {
             changed = changed.withCollected(
                     account.collected().explainedBy(account.extended().get()));
         }
         records.accounts().set(number, changed);
         lists.update(number, account.extended(), changed);
         meter.hold(number, moreBytes);
-        account.extended().ifPresent(stored -> endedRents.accrue(number, stored, access));
+        if (account.extended().isPresent()) {
+ endedRents.accrue(number, account, access);
+}
         if (!account.wards().isEmpty()) {
             wards.recount(number, account.accessAt(electorate.timeMillis()));
         }
