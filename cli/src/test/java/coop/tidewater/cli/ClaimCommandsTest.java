@@ -44,8 +44,11 @@ class ClaimCommandsTest {
             }
             network.succeeds("mandate monthly Rent bob 100 --as alice");
             network.succeeds("pay bob 50 --reference Rent --public --as carol");
-            network.succeeds("mandate monthly Rent bob 50 --as carol --from " + first.plusMonths(1));
-            assertThat(network.fails("pay bob 20 --reference Rent --as carol")).contains("has not begun");
+            assertThat(network.fails("mandate monthly Rent bob 50 --as carol --from " + first.plusMonths(1)))
+                    .contains("has been paid for \"Rent\"", "--from " + first.plusMonths(2));
+            network.succeeds("mandate monthly Rent bob 50 --as carol --from " + first.plusMonths(2));
+            assertThat(network.fails("pay bob 20 --reference Rent --as carol")).contains("--month " + first.plusMonths(2));
+            assertThat(network.fails("pay bob 20 --reference Rent --beside-rent --as carol")).contains("has not begun");
             for (int month = 0; month < 2; month++) {
                 for (String officer : List.of("bob", "carol")) {
                     network.succeeds("claim pay alice Shop --for steward --as " + officer);
@@ -53,21 +56,19 @@ class ClaimCommandsTest {
                 network.skipTo(first.plusMonths(month + 1).atDay(15));
             }
             for (int repeat = 0; repeat < 2; repeat++) {
-                assertThat(network.fails("mandate collect carol --as bob")).contains("would take it a second time");
+                network.succeeds("mandate collect carol --as bob");
             }
-            assertThat(network.fails("claim pay bob Rent --as carol")).contains("would take it a second time");
+            assertThat(network.fails("claim pay bob Rent --as carol")).contains("no such open claim");
             assertThat(network.succeeds("balance carol")).contains("has 900 credits");
-            assertThat(network.fails("claim pay alice Shop 10 --for steward --as bob"))
-                    .contains("--left");
-            network.succeeds("claim pay alice Shop 10 --left 10 --for steward --as bob");
+            network.succeeds("claim pay alice Shop 10 --for steward --as bob");
+            assertThat(network.succeeds("claim pay alice Shop 10 --left 10 --for steward --as carol")).contains(": done");
 
             Files.writeString(
                     network.folder.resolve("bills.csv"), "account,credits,reference\n1-95,301,Rent\n1-95,200,Rent\n");
             assertThat(network.fails("pay @bills.csv --as alice")).contains("more than is left", "1 of 2 rows done");
             network.succeeds("mandate cancel Rent --as alice");
-            assertThat(network.fails("mandate monthly Rent bob 110 --as alice")).contains("--from", "--beside-rent");
-            network.succeeds("mandate monthly Rent bob 110 --beside-rent --as alice");
-            assertThat(network.succeeds("claim list alice")).contains("Owed by it: 1, with 110 credits left");
+            network.succeeds("mandate monthly Rent bob 110 --as alice");
+            assertThat(network.succeeds("claim list alice")).contains("Owed by it: 1, with 100 credits left");
         }
     }
 
@@ -98,13 +99,13 @@ class ClaimCommandsTest {
     }
 
     @Test
-    void payingWhatIsOwedNoticesARentThatWasPaidByHand(@TempDir Path folder) throws IOException {
+    void aRentIsPaidByHandOnlyOnThePayersWordThatItIsSomethingElse(@TempDir Path folder) throws IOException {
         try (var network = new SmallNetwork(folder, false)) {
             network.succeeds("mandate monthly Rent bob 100 --as alice");
+            assertThat(network.fails("pay bob 100 --reference Flat --as alice")).contains("claim pay 1-95 'Rent'");
             network.succeeds("pay bob 100 --reference Flat --beside-rent --as alice");
 
-            assertThat(network.fails("claim pay bob Rent --as alice")).contains("a second time");
-            network.succeeds("claim pay bob Rent --beside-rent --as alice");
+            network.succeeds("claim pay bob Rent --as alice");
         }
     }
 

@@ -44,16 +44,14 @@ class MembersTest {
     private static void collectsTheRentOnce(SmallNetwork network) throws IOException {
         assertThat(network.succeeds("mandate monthly Rent bob 300 --as alice"))
                 .contains("may pay 300 credits a month to 1-95");
-        assertThat(network.fails("pay bob 300 --as alice")).contains("looks like your monthly payment \"Rent\"");
+        assertThat(network.fails("pay bob 300 --as alice")).contains("something that you owe them", "claim pay 1-95 'Rent'");
         Files.writeString(
                 network.folder.resolve("bills.csv"), "account,credits,reference\n2-92,5,Eggs\n1-95,300,May\n");
         assertThat(network.fails("pay @bills.csv --as alice"))
-                .contains("nothing was sent", "line 3: this looks like a monthly payment");
-        assertThat(network.fails("pay bob 300 --reference Deposit --as alice")).contains("add --beside-rent");
+                .contains("nothing was sent", "line 3: this may be for something that is owed");
+        assertThat(network.fails("pay bob 300 --reference Deposit --as alice")).contains("add --beside-debts");
         network.succeeds("pay bob 300 --reference Deposit --beside-rent --as alice");
-        assertThat(network.fails("mandate collect alice --as bob")).contains("would take it a second time");
-        assertThat(network.fails("mandate collect alice --as alice")).contains("would take it a second time");
-        assertThat(network.succeeds("mandate collect --new --beside-rent --as bob"))
+        assertThat(network.succeeds("mandate collect --new --as bob"))
                 .contains("All that was due is paid");
         assertThat(network.succeeds("list tenants bob")).contains("0-98 \"Rent\", 300 credits a month", "all 1 of");
         Files.writeString(

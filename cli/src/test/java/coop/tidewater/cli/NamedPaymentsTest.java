@@ -76,7 +76,7 @@ class NamedPaymentsTest {
         assertThat(onThePhone(first).output()).contains("paid already");
 
         String second = paying(request("Eggs", 12, -30), 12);
-        String signedOnThePhone = onThePhone(second + " --sign-only").output().strip();
+        String signedOnThePhone = signedOnThePhone(second);
         network.succeeds(second);
 
         assertThat(sentFromThePhone(signedOnThePhone)).contains("paid already");
@@ -97,7 +97,7 @@ class NamedPaymentsTest {
         network.succeeds("claim accept bob No.7 80 --as alice");
         List<String> signedOnThePhone = Stream.of(
                         "claim pay 1-95 No.7 20 --as alice", "pay 1-95 21 --reference No.7 --as alice", paying(link, 22))
-                .map(line -> onThePhone(line + " --sign-only").output().lines().toList().getLast())
+                .map(this::signedOnThePhone)
                 .toList();
         network.succeeds("claim pay bob No.7 20 --as alice");
 
@@ -216,6 +216,12 @@ class NamedPaymentsTest {
 
     private Terminal.Result onThePhone(String line) {
         return new Terminal(folder).run("phone", line);
+    }
+
+    /** The first that it signs has the number that the other device will take. */
+    private String signedOnThePhone(String line) {
+        onThePhone("space post 0 Unsent --sign-only --as alice");
+        return onThePhone(line + " --sign-only").output().lines().toList().getLast();
     }
 
     private String sentFromThePhone(String signed) {

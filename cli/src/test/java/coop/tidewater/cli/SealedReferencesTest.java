@@ -119,7 +119,7 @@ class SealedReferencesTest {
     }
 
     private void followsChangedPhonesAndARecovery() throws Exception {
-        on("carol", "pay 1-95 6 --reference Plumber --as carol");
+        on("carol", "pay 1-95 6 --reference Plumber --beside-debts --as carol");
         network.succeeds("key new phone");
         on("bob", "key rotate " + network.succeeds("key code phone --for 1-95").strip() + " --as bob");
         network.wallet().link(network.wallet().key("phone"), 1);
@@ -154,20 +154,20 @@ class SealedReferencesTest {
         // This folder remembers nothing of it.
         String refusal = network.fails(invoice + atOneNode()).strip();
         assertThat(refusal).contains("paid already");
-        assertThat(network.fails(invoice + atOneNode() + refusal.substring(refusal.lastIndexOf(" --again"))))
+        assertThat(network.fails(invoice + " --beside-debts" + atOneNode() + refusal.substring(refusal.lastIndexOf(" --again"))))
                 .contains("paid already", "NOT done");
 
-        on("alice", "pay 2-92 3 --reference Order9 --public --as alice");
-        on("alice", "pay 2-92 4 --reference sealed:0:" + "0".repeat(40) + " --public --as alice");
+        on("alice", "pay 2-92 3 --reference Order9 --beside-debts --public --as alice");
+        on("alice", "pay 2-92 4 --reference sealed:0:" + "0".repeat(40) + " --beside-debts --public --as alice");
         assertThat(on("carol", "statement 2-92")).contains(",Order9,", ",(sealed),", ",Other,");
     }
 
     private void paysNothingTwice() throws IOException {
-        // None of Alice's lists or lines shows this name.
+        // None of Alice's lines shows this name.
         on("found", "claim invoice 0-98 No.8 20 --as found");
         on("found", "claim forgive 0-98 No.8 --as found");
         String settled = "pay 1-95 20 --reference No.8 --as alice" + atOneNode();
-        assertThat(terminal.fails("alice", settled)).contains("NOT done", "--public");
+        assertThat(terminal.fails("alice", settled)).contains("paid already");
         assertThat(terminal.fails("alice", settled + " --public")).contains("paid already");
         assertThat(on("alice", "pay 2-92 2 --reference Plumber --as alice")).contains("with a sealed reference: done.");
 

@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
@@ -23,20 +24,14 @@ class SecondDeviceTest {
             var phone = new Wallet(folder.resolve("phone"));
             phone.save(network.wallet().network());
             phone.link(network.wallet().key("alice"), 0);
-            network.succeeds(paying(network, reference, 1_000));
-            String thisWeek = paying(network, reference, 2_000);
-            String afterLastWeeks = adviceIn(network.fails(thisWeek));
-            // A name is paid once, so the phone can pay it again only by hand.
-            new Terminal(folder)
-                    .succeeds(
-                            "phone",
-                            reference.isEmpty()
-                                    ? thisWeek
-                                    : "pay 1-95 15 --reference Eggs --again 1 --as alice --node "
-                                            + network.config().api());
+            long now = Instant.now().getEpochSecond();
+            network.succeeds(paying(network, reference, now - 7 * 86_400));
+            String thisWeek = paying(network, reference, now - 60);
+            new Terminal(folder).succeeds("phone", thisWeek);
 
-            String refusal = network.fails(thisWeek + afterLastWeeks);
-            assertThat(refusal).contains("your statement shows").isEqualTo(network.fails(thisWeek));
+            assertThat(network.fails(thisWeek)).contains("paid already");
+            String refusal = network.fails(thisWeek + " --again 1");
+            assertThat(refusal).contains("your statement shows");
             assertThat(network.succeeds("balance bob")).contains("1,030");
 
             network.succeeds(thisWeek + adviceIn(refusal));

@@ -136,7 +136,7 @@ final class SmallNetwork implements AutoCloseable {
         close();
         startAll(Duration.ofDays(days));
         Pattern ahead = Pattern.compile("(%d|%d) days ahead".formatted(days - 1, days));
-        while (!ahead.matcher(succeeds("balance bob --timeout 120 --accept-old"))
+        while (!ahead.matcher(succeeds("roster show --timeout 120 --accept-old"))
                 .find()) {
             Thread.onSpinWait();
         }

@@ -221,11 +221,10 @@ public final class Dues {
                     }
                     Payables owed = payables.computeIfAbsent(
                             row.recipient(), payee -> with(payee).payables());
-                    // A row without a reference bears the run's name, but only for a rent.
-                    boolean isRent = row.reference().isEmpty()
-                            && owed.called(run.id().name()).stream()
-                                    .anyMatch(due -> due.key().isOfRent());
-                    return !isRent && owed.needsChoice(row.reference());
+                    // The ledger pays or leaves out a row that names a rent. One without a reference bears the run's name.
+                    String shown = row.reference().isEmpty() ? run.id().name() : row.reference();
+                    return owed.needsChoice(row.reference())
+                            && owed.all().noneMatch(due -> due.key().isOfRent() && due.isCalled(shown));
                 })
                 .findFirst();
     }
@@ -249,7 +248,7 @@ public final class Dues {
         };
         long timeMillis = own.block().timeMillis();
         long datedFrom = verifier.lineage()
-                .map(known -> known.firstSecondOf(Version.THIRD + 1))
+                .map(known -> known.firstSecondOf(Version.FOURTH))
                 .orElse(0L);
         return own.value().map(found -> new Book(ownTree, account, found.accessAt(timeMillis), timeMillis, datedFrom));
     }

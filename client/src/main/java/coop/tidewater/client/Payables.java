@@ -32,11 +32,11 @@ public record Payables(List<Due> offers, List<Due> unaccepted) {
         return named.stream().filter(due -> due.key().isOfRent() == isRent).toList();
     }
 
-    /** The one accepted debt that takes all of such a payment, if there is one. */
+    /** The one debt that takes all of such a payment, if there is one. */
     public Optional<Due> paidBy(String reference, long amount) {
         return called(reference).stream()
                 .findFirst()
-                .filter(first -> offers.contains(first) && amount <= first.claim().left());
+                .filter(first -> amount <= first.claim().left());
     }
 
     /** Whether the payer must choose one of the offers, or say that the payment is for none. */

@@ -95,6 +95,7 @@ class PaymentCasesTest {
             return payables.needsChoice(reference) ? "ask" : "transfer";
         }
         return payables.paidBy(reference, amount)
+                .filter(payables.offers()::contains)
                 .map(due -> "debt" + payables.offers().indexOf(due))
                 .orElse("name");
     }

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class PublicNamesTest {
     @Test
     void manyPlainReferencesDoNotPushOutASettledRent() {
-        Collected settled = Collected.NONE.with("Rent", 9, 5);
+        // As version 3 noted that "Rent" to account 9 was settled for month 5.
+        var settled = new Collected(5, List.of(687_358_249L));
         List<Long> plain = IntStream.range(0, 100)
                 .mapToObj(each -> ClaimKey.markOf("No. " + each))
                 .toList();

@@ -192,6 +192,7 @@ public final class Acting {
                                     done.action().operation() instanceof Operation.Transfer
                                             ? ". That rent has not begun. Pay ahead with 'commons claim pay --month', or use another reference for something else"
                                             : "";
+                                case REQUEST_TOO_OLD -> ". Ask the payee for a new link";
                                 case CLAIM_EXISTS ->
                                     done.action().credit().isPresent() ? ". Pay it with 'commons claim pay'" : "";
                                 case MANDATE_EXISTS -> ". To replace it, first end it with 'commons mandate cancel'";

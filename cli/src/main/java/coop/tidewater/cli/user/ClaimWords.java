@@ -31,10 +31,14 @@ public final class ClaimWords {
     }
 
     static String of(Debt debt, long paid, long amount, Unit unit) {
+        return "pay " + termsOf(debt, paid, amount, unit);
+    }
+
+    static String termsOf(Debt debt, long paid, long amount, Unit unit) {
         String what = debt instanceof Debt.Claimed claimed
                 ? nameOf(debt.name(), claimed.keyFor(0))
-                : "the request \"" + Words.harmless(debt.name()) + "\"";
-        return "pay %s to %s for %s%s"
+                : debt.name().isEmpty() ? "a request" : "the request \"" + Words.harmless(debt.name()) + "\"";
+        return "%s to %s for %s%s"
                 .formatted(
                         unit.format(amount),
                         partyOf(debt.creditor()),

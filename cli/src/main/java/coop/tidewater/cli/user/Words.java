@@ -93,6 +93,9 @@ public final class Words {
 
     public static String of(Transaction transaction, Unit unit) {
         return switch (transaction) {
+            case Action action
+            when action.operation() instanceof Operation.PayDebt own && own.payer() == action.signer() ->
+                "pays " + ClaimWords.termsOf(own.debt(), own.paid(), own.amount(), unit);
             case Action action -> of(action.operation(), unit);
             case Payment payment ->
                 "pays %s to %s%s, as row %d of the run \"%s\""

@@ -1,5 +1,7 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.protocol.Version;
+import java.util.concurrent.TimeUnit;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -31,13 +33,15 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
         Operation operation = plan.toSign();
         Optional<StatementLine> paid = Optional.empty();
         Optional<Operation.PayRequest> link = ownLink();
+        boolean isUnguarded = false;
         if (link.isPresent()) {
             Operation.PayRequest request = link.get();
-            boolean isUnguarded = (last.isPresent() || intent.again().isPresent()) && wouldBeRefused(request);
+            isUnguarded = (last.isPresent() || intent.again().isPresent()) && wouldBeRefused(request);
             if (last.isEmpty()) {
                 paid = Version1Forms.paymentOf(request, intent.account(), client);
-            } else if (isUnguarded) {
-                paid = paidElsewhereAfter(last.get().receipt(), request);
+            }
+            if (isUnguarded && paid.isEmpty()) {
+                paid = paidElsewhereAfter(last.map(Sent::receipt), request);
             }
             operation = isUnguarded ? request.transfer() : Version1Forms.searched(operation, client.verifier());
         }
@@ -52,7 +56,7 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
             if (!intent.knowsOf(last.get())) {
                 throw new OutboxException(new OutboxException.DoneBefore(last.get()));
             }
-        } else if (intent.again().isPresent() && intent.isRemembered() && lastEqual.isEmpty()) {
+        } else if (intent.again().isPresent() && intent.isRemembered() && (lastEqual.isEmpty() || isUnguarded)) {
             throw new OutboxException(
                     new OutboxException.NothingToRepeat(intent.again().getAsLong()));
         }
@@ -88,20 +92,28 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
                         .mayHaveForgotten(request);
     }
 
-    private Optional<StatementLine> paidElsewhereAfter(Receipt own, Operation.PayRequest request) {
+    /** Or since the link was made. */
+    private Optional<StatementLine> paidElsewhereAfter(Optional<Receipt> own, Operation.PayRequest request) {
+        long fromMillis = own.map(receipt -> receipt.block().header().timeMillis())
+                .orElse(TimeUnit.SECONDS.toMillis(request.madeSecond()));
         return statementOf(intent.account())
-                .newestSince(own.block().header().timeMillis(), request.transfer())
-                .filter(line -> line.position() > own.position());
+                .newestSince(fromMillis, request.transfer())
+                .filter(line -> line.position() > own.map(Receipt::position).orElse(0L));
     }
 
     private Optional<StatementLine> paidElsewhere(long after, Operation toSign, boolean heedsOtherDevices) {
-        if (toSign instanceof Operation.PayDebt asked && asked.payer() != intent.account()) {
-            // No folder knows what other officers have paid, and a late one would begin a vote on the next part.
-            return plan.meant().isPresent() && plan.naming() != PaymentPlan.Naming.PART
-                    ? ofTreasury(asked)
-                    : Optional.empty();
+        long payer = toSign.credit(intent.account()).map(Operation.Credit::payer).orElse(intent.account());
+        if (EqualPayments.termsOf(toSign).isEmpty()) {
+            return Optional.empty();
         }
-        if (!heedsOtherDevices || EqualPayments.termsOf(toSign).isEmpty() || toSign instanceof Operation.PayFrom) {
+        if (payer != intent.account() || toSign instanceof Operation.PayFrom) {
+            // No folder knows what other officers have paid, and a late one would begin a vote on the next part.
+            boolean isOpenToRepeats = plan.meant().isPresent()
+                    && plan.naming() != PaymentPlan.Naming.PART
+                    && Version1Forms.versionOf(client.verifier()) > Version.THIRD;
+            return isOpenToRepeats ? ofTreasury(payer, toSign) : Optional.empty();
+        }
+        if (!heedsOtherDevices) {
             return Optional.empty();
         }
         client.member(intent.account(), intent.key()).join(); // It explains a key that is not the account's.
@@ -113,9 +125,9 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
         }
     }
 
-    private Optional<StatementLine> ofTreasury(Operation.PayDebt asked) {
+    private Optional<StatementLine> ofTreasury(long treasury, Operation asked) {
         try {
-            return statementOf(asked.payer()).recentTwinOf(asked, 0, plan, _ -> Optional.empty());
+            return statementOf(treasury).recentTwinOf(asked, 0, plan, _ -> Optional.empty());
         } catch (CompletionException failure) {
             if (LedgerException.isDenial(failure)) {
                 return Optional.empty(); // A bookkeeper has read no part either, so the ledger takes only a first one.

@@ -52,7 +52,8 @@ final class Planner {
 
     /** @param mayBeNone false if it is for a debt or for nothing, so that there is nothing to ask */
     PaymentPlan byName(Operation wish, Operation.Transfer terms, boolean mayBeNone) {
-        Payables payables = payablesTo(terms.recipient());
+        // An invoice that is not accepted shows only in a further read, which a member's plain transfer is spared.
+        Payables payables = payablesTo(terms.recipient(), !mayBeNone || signer != payer);
         if (Version1Forms.isInVersion1(client.verifier()) && mayBeNone) {
             return PaymentPlan.plain(wish).beside(payables.offers()); // It counts only collections.
         }
@@ -109,7 +110,7 @@ final class Planner {
             return new PaymentPlan(asked, Optional.of(asked.debt()), isPartSeen ? Naming.PART : Naming.DEBT, List.of());
         }
         // The old form pays the oldest month, whichever is meant.
-        Optional<Debt> oldest = payablesTo(asked.debt().creditor()).called(asked.debt().name()).stream()
+        Optional<Debt> oldest = payablesTo(asked.debt().creditor(), true).called(asked.debt().name()).stream()
                 .findFirst()
                 .map(Due::debt);
         if (asked.debt() instanceof Debt.Month
@@ -162,9 +163,11 @@ final class Planner {
                 .map(PaymentPlan::plain);
     }
 
-    private Payables payablesTo(long payee) {
+    private Payables payablesTo(long payee, boolean isThorough) {
         Dues dues = Dues.ofAnyAge(client, payer).with(payee);
-        return present.filter(own -> !dues.creditorsAt(own).isEmpty()).isPresent() ? dues.payables() : Payables.NONE;
+        return present.filter(own -> isThorough || !dues.creditorsAt(own).isEmpty()).isPresent()
+                ? dues.payables()
+                : Payables.NONE;
     }
 
     private boolean namesDebts() {
