@@ -119,7 +119,7 @@ class SealedReferencesTest {
     }
 
     private void followsChangedPhonesAndARecovery() throws Exception {
-        on("carol", "pay 1-95 6 --reference Plumber --beside-debts --as carol");
+        on("carol", "pay 1-95 6 --reference Plumber --as carol");
         network.succeeds("key new phone");
         on("bob", "key rotate " + network.succeeds("key code phone --for 1-95").strip() + " --as bob");
         network.wallet().link(network.wallet().key("phone"), 1);
@@ -169,16 +169,15 @@ class SealedReferencesTest {
         String settled = "pay 1-95 20 --reference No.8 --as alice" + atOneNode();
         assertThat(terminal.fails("alice", settled)).contains("paid already");
         assertThat(terminal.fails("alice", settled + " --public")).contains("paid already");
-        assertThat(on("alice", "pay 2-92 2 --reference Plumber --as alice")).contains("with a sealed reference: done.");
+        assertThat(on("alice", "pay 2-92 2 --reference Plumber --beside-debts --as alice")).contains("with a sealed reference: done.");
 
         on("carol", "pay 0-98 30 --reference Garage --as carol");
         String grant = "mandate monthly Garage 0-98 40 --as carol";
         assertThat(terminal.fails("carol", grant + atOneNode())).contains("has been paid for");
         on("carol", grant + " --beside-rent");
         on("carol", "mandate monthly Shed 0-98 9 --as carol");
-        assertThat(terminal.fails("alice", "mandate collect --new --as alice" + atOneNode()))
-                .contains("--beside-rent");
-        assertThat(on("carol", "claim list 2-92")).contains("Garage").doesNotContain("Shed");
+        on("alice", "mandate collect --new --as alice");
+        assertThat(on("carol", "claim list 2-92")).doesNotContain("Garage", "Shed");
 
         String unsent = "pay 1-95 11 --reference Later --as carol";
         Files.writeString(network.folder.resolve("later.action"), on("carol", unsent + " --sign-only"));

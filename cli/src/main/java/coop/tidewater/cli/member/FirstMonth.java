@@ -1,5 +1,6 @@
 package coop.tidewater.cli.member;
 
+import java.util.OptionalLong;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
@@ -25,10 +26,21 @@ record FirstMonth(Session session, long payer, Reading<Account> present, String 
     /** @throws CommandException if the month may be paid, or owed, already */
     void requireUnpaid() {
         Dues dues = session.duesOf(payer).with(payee);
-        List<Due> months = Stream.concat(dues.owedBy().stream(), dues.paidBy().stream())
-                .filter(due -> due.key().isOfRent())
-                .toList();
-        // The ledger has counted whatever bore the name of an earlier rent, and refuses a month of that which is settled.
+        List<Due> months = account().tree().isEmpty()
+                ? List.of()
+                : Stream.concat(dues.owedBy().stream(), dues.paidBy().stream())
+                        .filter(due -> due.key().isOfRent())
+                        .toList();
+        OptionalLong lastSettled = months.stream()
+                .filter(due -> due.isCalled(name) && !due.claim().isOpen())
+                .mapToLong(due -> due.key().month())
+                .max();
+        if (lastSettled.orElse(-1) >= Months.number(first)) {
+            throw new CommandException("nothing was sent, because \"" + Words.harmless(name) + "\" is settled for "
+                    + Months.named(lastSettled.getAsLong()) + " already. Add --from "
+                    + Months.named(lastSettled.getAsLong() + 1));
+        }
+        // The ledger has counted whatever bore the name of an earlier rent.
         if (months.stream().noneMatch(due -> due.isCalled(name) && due.key().month() + 1 >= Months.number(first))
                 && paymentsSince(first.atDay(1).minusDays(DAYS_IN_ADVANCE))
                         .anyMatch(line -> new SealedReferences(session.client(), payer).mayBeCalled(line, name))) {
