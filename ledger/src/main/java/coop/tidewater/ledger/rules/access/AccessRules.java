@@ -8,7 +8,6 @@ import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.EndedRents;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Mandate;
