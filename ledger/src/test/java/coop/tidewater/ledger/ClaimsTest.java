@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.rules.quotas.Prices;
+
 import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
 import static coop.tidewater.protocol.action.Verdict.APPROVED;
 import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
@@ -86,7 +88,7 @@ class ClaimsTest {
         assertThat(List.of(collect(30, JANUARY), collect(30, JANUARY), collect(30, FEBRUARY)))
                 .containsExactly(DONE, NOT_DUE, NOT_DUE);
         assertThat(received()).isEqualTo(60);
-        assertThat(account(DEBTOR).tree()).isEmpty();
+        assertThat(list(Sorts.DEBTS, DEBTOR)).isEmpty();
     }
 
     @Test
@@ -137,17 +139,19 @@ class ClaimsTest {
                 .containsOnly(DONE);
         assertThat(List.of(asDebtor(50, "Rent"), asDebtor(50, "Rent"), grant(30, FEBRUARY)))
                 .containsExactly(DONE, ALREADY_PAID, NOT_DUE);
-        assertThat(account(DEBTOR).usage().of(Quota.MEMORY)).isZero();
+        assertThat(account(DEBTOR).usage().of(Quota.MEMORY))
+.as("the records of two settled months")
+.isEqualTo(2 * Prices.of(Claim.ofRent("Rent", 200, 0).withPayment(200)));
     }
 
     @Test
-    void aMandateOwesNothingFromBeforeItsGrantOrIfItIsTakenBackAtOnce() {
+    void aMandateOwesNothingFromBeforeItsGrant() {
         passUntil(MARCH);
         grant(30, JANUARY);
 
         assertThat(collect(30, FEBRUARY)).isEqualTo(NOT_DUE);
         vote(new Motion.Cancel("Rent"));
-        assertThat(rentsLeft()).isEmpty();
+        assertThat(rentsLeft()).isEqualTo(Map.of(MARCH, 30L));
     }
 
     @Test
@@ -168,7 +172,7 @@ class ClaimsTest {
             assertThat(town.attempt(ledger, DEBTOR, fresh, new Operation.Vote(DEBTOR, motion)))
                     .contains(DONE);
         }
-        assertThat(rentsLeft()).isEqualTo(Map.of(JANUARY, 30L));
+        assertThat(rentsLeft()).isEqualTo(Map.of(JANUARY, 30L, FEBRUARY, 30L));
         assertThat(perform(FRIEND, new Operation.Collect(DEBTOR, "Gas", FRIEND, 1, MARCH)))
                 .isEqualTo(DONE);
     }
@@ -199,7 +203,7 @@ class ClaimsTest {
 
         vote(new Motion.Cancel("Rent"));
 
-        assertThat(rentsLeft()).hasSize(12);
+        assertThat(rentsLeft()).hasSize(13);
     }
 
     @Test
@@ -425,14 +429,14 @@ class ClaimsTest {
     }
 
     @Test
-    void theRoomOfOldInvoicesComesBack() {
+    void noInvoiceIsForgotten() {
         for (int count = 0; count < 600; count++) {
             town.pass(Duration.ofDays(10).toMillis());
             bill(DEBTOR, "No. " + count, 1);
             assertThat(forgive("No. " + count, ClaimKey.INVOICE, 1)).isEqualTo(DONE);
         }
 
-        assertThat(list(Sorts.SETTLED, CREDITOR)).hasSizeBetween(41, 80);
+        assertThat(list(Sorts.SETTLED, CREDITOR)).hasSize(600);
     }
 
     private Verdict bill(long debtor, String name, long amount) {

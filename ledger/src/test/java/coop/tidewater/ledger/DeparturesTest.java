@@ -182,9 +182,9 @@ class DeparturesTest {
                 .containsOnly(ACCOUNT_CLOSED);
         assertThat(Town.list(ledger, Sorts.ACCOUNTS, Town.COOP)).doesNotContainKey(MEMBER);
         assertThat(Town.list(ledger, Sorts.CLAIMS, FRIEND, ClaimKey.firstOf(0)).values())
-                .as("January's rent")
+                .as("January's rent, and that of the running month")
                 .map(Claim::left)
-                .containsExactly(30L);
+                .containsExactly(30L, 30L);
         assertThat(List.of(
                         perform(FRIEND, new Operation.Transfer(MEMBER, 5, "No. 7")),
                         perform(FRIEND, new PaymentRun("Wages", List.of(new Operation.Transfer(MEMBER, 2))).batch(0)),

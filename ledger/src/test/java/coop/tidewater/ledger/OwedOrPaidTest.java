@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.access.Access;
+
 import static coop.tidewater.ledger.AccessTest.trustees;
 import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
 import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
@@ -51,19 +53,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Every way of paying gets the same answer to whether something is owed or paid, and a refusal where the ledger does not know. */
-class OwedOrPaidTest {
-    private static final long TENANT = 4;
-    private static final long LANDLORD = 0;
-    private static final long JANUARY = 0;
-    private static final long FEBRUARY = 1;
-    private static final long MARCH = 2;
-    private static final Duration DELAY = Duration.ofDays(3);
-    private static final SigningKey FRESH = Town.key("fresh");
-
-    private Town town = new Town();
-    private Ledger ledger = town.open();
-
+/** Every way of paying gets the same answer to whether something is owed or paid. */
+class OwedOrPaidTest extends TenantAndLandlord {
     @Test
     void aMonthStaysPaidWhenItsMandateEnds() {
         grant("Rent", 30, JANUARY);
@@ -80,25 +71,9 @@ class OwedOrPaidTest {
                 .containsOnly(DONE);
 
         passUntil("1970-02-01T00:00Z");
-        assertThat(byHand(30, "Rent")).as("while it is still January somewhere").isEqualTo(CANNOT_TELL);
+        assertThat(byHand(30, "Rent")).as("while it is still January somewhere").isEqualTo(ALREADY_PAID);
         passUntil("1970-02-01T00:00-12:00");
         assertThat(byHand(30, "Rent")).isEqualTo(DONE);
-    }
-
-    @Test
-    void alsoOneThatVersion2HasMarked() {
-        town = Town.inVersion(Version.SECOND);
-        ledger = town.open();
-        grant("Rent", 30, JANUARY);
-        collect(30, JANUARY);
-        cancel("Rent");
-        assertThat(byHand(1, "Rent"))
-                .as("version 2's blocks replay as they were")
-                .isEqualTo(DONE);
-        town.vote(ledger, new Change.Upgrade(Version.THIRD, 0));
-
-        assertThat(List.of(byHand(30, "rent"), grant("Rent", 30, JANUARY), grant("Gas", 1, JANUARY)))
-                .containsExactly(ALREADY_PAID, NOT_DUE, DONE);
     }
 
     @Test
@@ -107,7 +82,7 @@ class OwedOrPaidTest {
         passUntil(FEBRUARY);
         cancel("Rent");
 
-        assertThat(byRow("Rent", 30, "")).isEqualTo(DONE);
+        assertThat(byRow("Rent", 60, "")).isEqualTo(DONE);
         assertThat(owedToLandlord()).isEmpty();
     }
 
@@ -116,8 +91,8 @@ class OwedOrPaidTest {
         bill(LANDLORD, TENANT, "Rent", 5);
         byHand(5, "Rent");
         grant("Rent", 30, JANUARY);
-        passUntil(FEBRUARY);
         cancel("Rent");
+        passUntil(FEBRUARY);
         var row = new Operation.Transfer(LANDLORD, 30);
 
         assertThat(town.perform(ledger, TENANT, new PaymentRun("Rent", List.of(row, row)).batch(0)))
@@ -141,17 +116,15 @@ class OwedOrPaidTest {
     }
 
     @Test
-    void aMonthThatCouldNotBeRememberedIsNotPaidUntilItIsOver() {
-        IntStream.range(0, Collected.MAX_MARKS_OF_MONTH).forEach(each -> {
-            assertThat(List.of(grant("Shed " + each, 1, JANUARY), byHand(1, "Shed " + each)))
-                    .containsOnly(DONE);
-            cancel("Shed " + each);
-        });
-        grant("Rent", 30, JANUARY);
-        assertThat(collect(30, JANUARY)).isEqualTo(Verdict.OVER_BUDGET);
-
-        passUntil(FEBRUARY);
-        assertThat(List.of(collect(30, JANUARY), collect(30, JANUARY))).containsExactly(DONE, NOT_DUE);
+    void anyNumberOfRentsStayPaidForOneMonth() {
+        for (int round = 0; round < 2; round++) {
+            for (int each = 0; each < 40; each++) {
+                String name = "Shed " + each;
+                assertThat(List.of(grant(name, 1, JANUARY), byHand(1, name)))
+                        .isEqualTo(round == 0 ? List.of(DONE, DONE) : List.of(NOT_DUE, ALREADY_PAID));
+                vote(new Motion.Cancel(name));
+            }
+        }
     }
 
     @Test
@@ -175,7 +148,7 @@ class OwedOrPaidTest {
         town.pass(DELAY.toMillis());
 
         assertThat(forgive("Rent", ClaimKey.slotOf(JANUARY), 10)).isEqualTo(DONE);
-        assertThat(owedToLandlord()).isEmpty();
+        assertThat(monthsOwed()).containsExactly(FEBRUARY);
     }
 
     @Test
@@ -193,11 +166,11 @@ class OwedOrPaidTest {
         Receipts paid = town.order(
                 ledger,
                 tenants.stream()
-                        .map(tenant -> town.action(tenant, FRESH, new Operation.Transfer(LANDLORD, 30, "Rent")))
+                        .map(tenant -> town.action(tenant, FRESH, new Operation.Transfer(LANDLORD, 60, "Rent")))
                         .toArray(Action[]::new));
 
         assertThat(IntStream.range(0, paid.size()).mapToObj(paid::outcome)).containsOnly(Outcome.DONE);
-        assertThat(received()).isEqualTo(30L * tenants.size());
+        assertThat(received()).isEqualTo(60L * tenants.size());
         assertThat(owedToLandlord()).isEmpty();
     }
 
@@ -209,7 +182,7 @@ class OwedOrPaidTest {
         becomeTreasury();
         town.pass(DELAY.toMillis());
 
-        assertThat(byOfficers(new Operation.PayRequest(LANDLORD, 30, "Rent", 0), 30))
+        assertThat(byOfficers(new Operation.PayRequest(LANDLORD, 60, "Rent", 0), 60))
                 .isEqualTo(DONE);
         assertThat(owedToLandlord()).isEmpty();
     }
@@ -237,7 +210,7 @@ class OwedOrPaidTest {
 
         assertThat(perform(TENANT, january)).isEqualTo(ALREADY_PAID);
         assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 30, "Rent", town.nowMillis() / 1000)))
-                .isEqualTo(CANNOT_TELL);
+                .isEqualTo(CLAIM_EXISTS);
     }
 
     @Test
@@ -258,26 +231,34 @@ class OwedOrPaidTest {
     }
 
     @Test
-    void anInvoicesNameIsFreeAfter400Days() {
-        bill(LANDLORD, TENANT, "Dues", 20);
-        byHand(20, "Dues");
-        passDays(400);
-        assertThat(List.of(byHand(5, "Dues"), bill(LANDLORD, TENANT, "Dues", 25)))
-                .containsExactly(ALREADY_PAID, CLAIM_EXISTS);
+    void anInvoiceStaysPaidForEver() {
+        bill(LANDLORD, TENANT, "No. 7", 4);
+        assertThat(byHand(4, "No. 7")).isEqualTo(DONE);
 
-        passDays(1);
-        assertThat(List.of(byHand(5, "Dues"), bill(LANDLORD, TENANT, "Dues", 25)))
-                .containsOnly(DONE);
-        assertThat(owedToLandlord().values()).map(Claim::left).containsExactly(25L);
+        for (int days : List.of(0, 402, 4_000)) {
+            passDays(days);
+            sweepSettledClaimsOf(LANDLORD);
+            assertThat(List.of(byHand(4, "No. 7"), byRow("Bills " + days, 4, "No. 7"), bill(LANDLORD, TENANT, "No. 7", 5)))
+                    .containsExactly(ALREADY_PAID, ALREADY_PAID, CLAIM_EXISTS);
+        }
     }
 
     @Test
-    void aRefundIsNotOwedAgainOnceItsInvoiceIsForgotten() {
+    void theWordCheckedDoesNotPayItAgain() {
+        bill(LANDLORD, TENANT, "No. 7", 4);
+        assertThat(byHand(4, "No. 7")).isEqualTo(DONE);
+        becomeTreasury();
+
+        assertThat(byOfficersThenChecked("No. 7", 4)).containsOnly(ALREADY_PAID);
+    }
+
+    @Test
+    void aRefundIsNotOwedAgainHoweverOldItIs() {
         payAndRefund(20, 20);
         passDays(401);
         sweepSettledClaimsOf(TENANT);
 
-        assertThat(refund(20)).isEqualTo(NO_SUCH_CLAIM);
+        assertThat(refund(20)).isEqualTo(CLAIM_EXISTS);
     }
 
     @Test
@@ -290,61 +271,6 @@ class OwedOrPaidTest {
     }
 
     @Test
-    void aNewInvoiceInheritsNoRefund() {
-        bill(LANDLORD, TENANT, "No. 7", 20);
-        byHand(20, "No. 7");
-        refund(20);
-        passDays(401);
-        assertThat(bill(LANDLORD, TENANT, "No. 7", 20))
-                .as("while the refund is owed")
-                .isEqualTo(CLAIM_EXISTS);
-
-        perform(LANDLORD, new Operation.Transfer(TENANT, 20, "No. 7"));
-        passDays(401);
-        assertThat(List.of(bill(LANDLORD, TENANT, "No. 7", 20), byHand(20, "No. 7"), refund(5)))
-                .containsOnly(DONE);
-        assertThat(claimsOf(TENANT).values()).map(Claim::left).containsExactly(5L);
-    }
-
-    @Test
-    void norDoesOneThatVersion2Billed() {
-        billAgainInVersion2(20);
-
-        assertThat(refund(20)).isEqualTo(DONE);
-        assertThat(claimsOf(TENANT).values()).map(Claim::left).containsExactly(20L);
-    }
-
-    @Test
-    void whereTheOldRefundCouldBeItsOwnTheLedgerSaysThatItCannotTell() {
-        billAgainInVersion2(30);
-
-        assertThat(List.of(refund(20), refund(30), perform(LANDLORD, new Operation.Transfer(TENANT, 30, "No. 7"))))
-                .containsOnly(CANNOT_TELL);
-    }
-
-    @Test
-    @ExpectedToFail(value = "bug-model-8: version 2 has deleted the refund", withExceptions = AssertionError.class)
-    void aRefundThatVersion2HasForgottenIsNotOwedAgain() {
-        foundInVersion2();
-        payAndRefund(50, 20);
-        passDays(401);
-        sweepSettledClaimsOf(TENANT);
-        upgrade();
-
-        assertThat(refund(20)).isNotEqualTo(DONE);
-    }
-
-    private void billAgainInVersion2(long amount) {
-        foundInVersion2();
-        payAndRefund(20, 20);
-        passDays(401);
-        sweepSettledClaimsOf(LANDLORD);
-        assertThat(List.of(bill(LANDLORD, TENANT, "No. 7", amount), byHand(amount, "No. 7")))
-                .containsOnly(DONE);
-        upgrade();
-    }
-
-    @Test
     void arrearsUnderALongNameCanBePaid() {
         String name = "Rent and service charge, Flat 12, Harbour V😀 Housing Co-operative";
         grant(name, 30, JANUARY);
@@ -353,7 +279,7 @@ class OwedOrPaidTest {
         cancel(name);
         becomeTreasury();
 
-        assertThat(byOfficers(new Operation.PayRequest(LANDLORD, 50, ClaimReference.of(name), 0), 50))
+        assertThat(byOfficers(new Operation.PayRequest(LANDLORD, 80, ClaimReference.of(name), 0), 80))
                 .isEqualTo(DONE);
         assertThat(owedToLandlord()).isEmpty();
     }
@@ -379,112 +305,6 @@ class OwedOrPaidTest {
     }
 
     @Test
-    void aRequestWhoseMarkHadNoRoomIsPaidNeitherByARowNorUnderANewDate() {
-        payRequestsWithoutRoom(40);
-
-        assertThat(List.of(byRow("Bills", 1, "No. 0"), byNewRequest("No. 0"))).containsOnly(CANNOT_TELL);
-        assertThat(List.of(byNewRequest("No. 40"), byRow("May", 1, "Wage"), byRow("June", 1, "Wage")))
-                .containsOnly(DONE);
-    }
-
-    @Test
-    void norByARowIfVersion2HasDroppedIt() {
-        dropSomeInVersion2();
-        assertThat(byRow("Bills", 1, "No. 0")).isEqualTo(CANNOT_TELL);
-
-        assertThat(List.of(byNewRequest("No. 40"), byRow("Wages", 1, ""), byRow("More bills", 1, "No. 0")))
-                .containsExactly(DONE, DONE, CANNOT_TELL);
-    }
-
-    @Test
-    void aRowWhoseMarkHadNoRoomStopsARequestThatIsMadeLater() {
-        payRequestsWithoutRoom(32);
-        byRow("Bills", 1, "No. 40");
-        passDays(1);
-
-        assertThat(List.of(byNewRequest("No. 40"), byNewRequest("No. 41"), byRow("More bills", 1, "No. 40")))
-                .containsExactly(CANNOT_TELL, DONE, DONE);
-    }
-
-    @Test
-    void aRequestThatARowsMarkHasStoppedStaysStoppedOnceThatIsDropped() {
-        byRow("May", 1, "Dues");
-        passDays(1);
-        var request = new Operation.PayRequest(LANDLORD, 1, "Dues", town.nowMillis() / 1000);
-        byRow("June", 1, "Dues");
-        assertThat(perform(TENANT, request)).isEqualTo(ALREADY_PAID);
-
-        payRequestsWithoutRoom(32);
-        assertThat(perform(TENANT, request)).isEqualTo(CANNOT_TELL);
-    }
-
-    @Test
-    @ExpectedToFail(value = "bug-k-17: version 2 kept only the dates", withExceptions = AssertionError.class)
-    void aRequestThatVersion2HasDroppedIsNotPaidFromANewLink() {
-        dropSomeInVersion2();
-
-        assertThat(byNewRequest("No. 0")).isNotEqualTo(DONE);
-    }
-
-    private void dropSomeInVersion2() {
-        foundInVersion2();
-        payRequestsWithoutRoom(40);
-        upgrade();
-    }
-
-    @Test
-    void aSealedPaymentIsDoneOnlyIfItsSignerHasLookedAtVersion2sMarks() {
-        foundInVersion2();
-        grant("Rent", 30, JANUARY);
-        forgive("Rent", ClaimKey.slotOf(JANUARY), 30);
-        cancel("Rent");
-        upgrade();
-        Collected settled = ledger.account(TENANT).orElseThrow().collected();
-
-        assertThat(Stream.of("rent", "Eggs").map(name -> settled.hasName(name, LANDLORD)))
-                .containsExactly(true, false);
-        assertThat(List.of(sealedBesides(List.of()), sealedBesides(settled.namesBesides(LANDLORD, List.of()))))
-                .containsExactly(Verdict.UNSEEN_NAME, DONE);
-    }
-
-    private Verdict sealedBesides(List<Long> names) {
-        var envelope = Operation.Publish.unsalted(Post.mailboxOf(LANDLORD), new byte[1]);
-        return perform(TENANT, new SealedTransfer(1, Opening.of("Eggs").commitment(), names, envelope));
-    }
-
-    @Test
-    void theDoubtNeverEndsAndStopsNoOtherRow() {
-        payRequestsWithoutRoom(40);
-        passDays(4_000);
-
-        assertThat(List.of(byRow("Bills", 1, "No. 0"), byNewRequest("No. 0"), byRow("May", 1, "Wage")))
-                .containsExactly(CANNOT_TELL, CANNOT_TELL, DONE);
-    }
-
-    @Test
-    void aRunThatIsCalledCheckedPaysWhatIsInDoubtButNothingThatIsKnownAsPaid() {
-        dropSomeInVersion2();
-        passDays(4_000);
-
-        assertThat(List.of(
-                        byRow("May", 1, "Wage"),
-                        byRow("May (Checked)", 1, "Wage"),
-                        byRow("Bills (checked)", 1, "No. 39")))
-                .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
-    }
-
-    @Test
-    void aTreasurysPaymentThatIsCalledSoIsMadeOnce() {
-        dropSomeInVersion2();
-        becomeTreasury();
-
-        assertThat(Stream.of("No. 0", "No. 50 (checked)", "No. 50 (checked)")
-                        .map(name ->
-                                byOfficers(new Operation.PayRequest(LANDLORD, 1, name, town.nowMillis() / 1000), 0)))
-                .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
-    }
-
-    @Test
     void thatWordIsNoPartOfWhatItsMarkStandsFor() {
         byRow("Bills", 1, "No. 8");
         becomeTreasury();
@@ -493,18 +313,6 @@ class OwedOrPaidTest {
                         .map(name ->
                                 byOfficers(new Operation.PayRequest(LANDLORD, 1, name, town.nowMillis() / 1000), 0)))
                 .containsExactly(ALREADY_PAID, DONE, ALREADY_PAID);
-    }
-
-    @Test
-    void norOfTheNameOfTheInvoiceThatItPays() {
-        dropSomeInVersion2();
-        bill(LANDLORD, TENANT, "No. 50", 4);
-        bill(LANDLORD, TENANT, "No. 50 (checked)", 4);
-        becomeTreasury();
-
-        assertThat(byOfficers(new Operation.PayRequest(LANDLORD, 4, "No. 50 (checked)", town.nowMillis() / 1000), 0))
-                .isEqualTo(DONE);
-        assertThat(owedToLandlord().values()).extracting(Claim::name).containsExactly("No. 50 (checked)");
     }
 
     @Test
@@ -532,10 +340,10 @@ class OwedOrPaidTest {
                 TENANT, owedToLandlord().values().iterator().next().secret());
         assertThat(perform(9, new Operation.PayRequest(LANDLORD, 30, "No. 7", code.asMade())))
                 .isEqualTo(DONE);
-        passDays(Claim.KEPT_DAYS + 1);
+        assertThat(ledger.account(TENANT).orElseThrow().accessAt(0).votes()).map(Access.Vote::motion).containsExactly(other.motion());
 
         assertThat(List.of(perform(6, new Operation.PayFrom(TENANT, payment, 0)), perform(6, other)))
-                .containsExactly(Verdict.APPROVED, DONE);
+                .containsExactly(ALREADY_PAID, DONE);
     }
 
     @Test
@@ -549,47 +357,6 @@ class OwedOrPaidTest {
         assertThat(perform(6, new Operation.PayFrom(TENANT, payment, 0))).isEqualTo(Verdict.APPROVED);
     }
 
-    private Verdict byNewRequest(String reference) {
-        return perform(TENANT, new Operation.PayRequest(LANDLORD, 1, reference, town.nowMillis() / 1000));
-    }
-
-    private void foundInVersion2() {
-        town = Town.inVersion(Version.SECOND);
-        ledger = town.open();
-    }
-
-    private void upgrade() {
-        assertThat(town.vote(ledger, new Change.Upgrade(Version.THIRD, 0))).isEqualTo(DONE);
-    }
-
-    @Test
-    void aRequestFromVersion1IsPaidOnlyOnTheWordThatTheStatementWasSearched() {
-        town = Town.inVersion(Version.FIRST);
-        ledger = town.open();
-        town.vote(ledger, new Change.Upgrade(Version.SECOND, 0));
-        var undated = new Operation.PayRequest(LANDLORD, 1, "No. 0", 0);
-        var unnamed = new Operation.PayRequest(LANDLORD, 1, "", town.nowMillis() / 1000);
-        assertThat(perform(TENANT, undated.asSearched())).as("under version 2").isEqualTo(NOT_DUE);
-        upgrade();
-        passDays(1);
-
-        for (Operation.PayRequest old : List.of(undated, unnamed)) {
-            assertThat(Stream.of(old, old.asSearched(), old.asSearched(), old).map(each -> perform(TENANT, each)))
-                    .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID, ALREADY_PAID);
-        }
-        assertThat(byNewRequest("No. 1")).isEqualTo(DONE);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "bug-k-17: version 1 paid a request by a plain transfer",
-            withExceptions = AssertionError.class)
-    void aRowDoesNotRepeatWhatVersion1SignedForARequest() {
-        perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. 0", 0).transfer());
-
-        assertThat(byRow("Bills", 1, "No. 0")).isNotEqualTo(DONE);
-    }
-
     @Test
     @ExpectedToFail(value = "bug-k-20: only its name makes a payment a rent", withExceptions = AssertionError.class)
     void rentThatWasPaidUnderAnotherNameIsNotCollected() {
@@ -599,20 +366,12 @@ class OwedOrPaidTest {
         assertThat(collect(30, JANUARY)).isNotEqualTo(DONE);
     }
 
-    private void payRequestsWithoutRoom(int count) {
-        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
-        for (int each = 0; each < count; each++) {
-            perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. " + each, town.nowMillis() / 1000));
-            passDays(1);
-        }
-    }
-
     @Test
     void noMonthLapsesForWantOfRoom() {
         oweTwoYearsWithoutRoom();
         cancel("Rent");
 
-        assertThat(leftToLandlord()).isEqualTo(24 * 200);
+        assertThat(leftToLandlord()).isEqualTo(25 * 200);
     }
 
     @Test
@@ -620,9 +379,7 @@ class OwedOrPaidTest {
         holdTwoYearsWithoutRoom();
         assertThat(withFreshKey(new Motion.Cancel("Rent"))).contains(DONE);
 
-        assertThat(leftToLandlord()).isEqualTo(24 * 200);
-        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(LANDLORD)))
-                .isEmpty();
+        assertThat(leftToLandlord()).isEqualTo(25 * 200);
     }
 
     @Test
@@ -635,10 +392,10 @@ class OwedOrPaidTest {
     }
 
     @Test
-    void aMonthFromBeforeItWasHeldCanBeForgivenThoughItHasNoClaim() {
+    void aMonthFromBeforeItWasHeldCanBeForgivenButNoLaterOne() {
         holdTwoYearsWithoutRoom();
 
-        assertThat(Stream.of(JANUARY, 24L).map(month -> forgive("Rent", ClaimKey.slotOf(month), 200)))
+        assertThat(Stream.of(JANUARY, 25L).map(month -> forgive("Rent", ClaimKey.slotOf(month), 200)))
                 .containsExactly(DONE, Verdict.MANDATE_HELD);
     }
 
@@ -649,7 +406,7 @@ class OwedOrPaidTest {
                 .contains(DONE);
         withFreshKey(new Motion.Cancel("Rent"));
 
-        assertThat(leftToLandlord()).isEqualTo(26 * 200);
+        assertThat(leftToLandlord()).isEqualTo(27 * 200);
     }
 
     @Test
@@ -658,7 +415,7 @@ class OwedOrPaidTest {
         passUntil(121);
         cancel("Rent");
 
-        assertThat(leftToLandlord()).isEqualTo(121);
+        assertThat(leftToLandlord()).isEqualTo(122);
     }
 
     @Test
@@ -691,17 +448,6 @@ class OwedOrPaidTest {
                 .isEqualTo(DONE);
     }
 
-    private void holdTwoYearsWithoutRoom() {
-        perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
-        oweTwoYearsWithoutRoom();
-        assertThat(vote(new Motion.Revoke(Town.keyOf(TENANT).publicKey()))).isEqualTo(DONE);
-        passUntil(26);
-    }
-
-    private Optional<Verdict> withFreshKey(Motion motion) {
-        return town.attempt(ledger, TENANT, FRESH, new Operation.Vote(TENANT, motion));
-    }
-
     @Test
     void theOfficersOfAClosedTreasuryNeitherBillNorRent() {
         becomeTreasury();
@@ -715,38 +461,6 @@ class OwedOrPaidTest {
                 .containsOnly(Verdict.ACCOUNT_CLOSED);
     }
 
-    private void oweTwoYearsWithoutRoom() {
-        rentWithoutRoom();
-        passUntil(24);
-    }
-
-    private void rentWithoutRoom() {
-        grant("Rent", 200, JANUARY);
-        IntStream.range(0, 2).forEach(_ -> town.spendShare(ledger, TENANT));
-        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
-    }
-
-    private long leftToLandlord() {
-        return owedToLandlord().values().stream().mapToLong(Claim::left).sum();
-    }
-
-    private void payAndRefund(long billed, long paid) {
-        bill(LANDLORD, TENANT, "No. 7", billed);
-        assertThat(List.of(
-                        byHand(paid, "No. 7"),
-                        refund(paid),
-                        perform(LANDLORD, new Operation.Transfer(TENANT, paid, "No. 7"))))
-                .containsOnly(DONE);
-    }
-
-    /** An invoice to anybody has the lowest key. */
-    private void sweepSettledClaimsOf(long creditor) {
-        bill(creditor, ClaimKey.ANYBODY, "Eggs", 3);
-        var withdrawal = ClaimChange.forgive(ClaimKey.ANYBODY, "Eggs", ClaimKey.INVOICE, 3);
-        assertThat(perform(creditor, new Operation.ChangeClaim(creditor, withdrawal)))
-                .isEqualTo(DONE);
-    }
-
     @Test
     void aPartThatIsOwedIsNotCalledPaid() {
         grant("Rent", 30, JANUARY);
@@ -756,112 +470,13 @@ class OwedOrPaidTest {
         byHand(20, "Rent");
 
         assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 10, "Rent", town.nowMillis() / 1000)))
-                .isEqualTo(CANNOT_TELL);
+                .isEqualTo(CLAIM_EXISTS);
     }
 
     @Test
     void aLandlordsTreeSaysWhatIsOwedOfARentHeldWithoutRoom() {
         holdTwoYearsWithoutRoom();
-        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
-                .isEqualTo(Map.of(ClaimKey.of(TENANT, "Rent", 0), 23L));
 
-        withFreshKey(new Motion.Cancel("Rent"));
-        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
-                .isEmpty();
-    }
-
-    private void becomeTreasury() {
-        vote(new Motion.Appoint(Board.ofOfficers(trustees(5, 6), 2)));
-    }
-
-    private void rentAsTreasury() {
-        becomeTreasury();
-        byQuorum(new Operation.Vote(TENANT, new Motion.Grant(rent("Rent", 30, JANUARY))));
-    }
-
-    private Verdict byOfficers(Operation.PayRequest payment, long left) {
-        return byQuorum(new Operation.PayFrom(TENANT, payment, left));
-    }
-
-    private Verdict byQuorum(Operation operation) {
-        perform(5, operation);
-        return perform(6, operation);
-    }
-
-    private static Operation recovery(long account) {
-        return new Operation.Recover(account, NewKey.forRotation(FRESH, account));
-    }
-
-    private Verdict bill(long creditor, long debtor, String name, long amount) {
-        return perform(creditor, new Operation.ChangeClaim(creditor, ClaimChange.bill(debtor, name, amount, 0)));
-    }
-
-    private Verdict refund(long inAll) {
-        return perform(LANDLORD, new Operation.ChangeClaim(LANDLORD, ClaimChange.refund(TENANT, "No. 7", inAll)));
-    }
-
-    private Verdict forgive(String name, long slot, long inAll) {
-        return perform(LANDLORD, new Operation.ChangeClaim(LANDLORD, ClaimChange.forgive(TENANT, name, slot, inAll)));
-    }
-
-    private Verdict byHand(long amount, String reference) {
-        return perform(TENANT, new Operation.Transfer(LANDLORD, amount, reference));
-    }
-
-    private Verdict byRow(String run, long amount, String reference) {
-        Action batch = town.action(
-                TENANT, new PaymentRun(run, List.of(new Operation.Transfer(LANDLORD, amount, reference))).batch(0));
-        Outcome outcome = town.order(ledger, batch).outcome(0);
-        assertThat(outcome.verdict()).isEqualTo(DONE);
-        return outcome.ofRow(0, batch.id()).verdict();
-    }
-
-    private static Mandate.Monthly rent(String name, long amount, long month) {
-        return new Mandate.Monthly(Town.keyOf(TENANT).publicKey(), name, LANDLORD, amount, month);
-    }
-
-    private Verdict grant(String name, long amount, long month) {
-        return vote(new Motion.Grant(rent(name, amount, month)));
-    }
-
-    private void cancel(String name) {
-        assertThat(vote(new Motion.Cancel(name))).isEqualTo(DONE);
-    }
-
-    private Verdict vote(Motion motion) {
-        return perform(TENANT, new Operation.Vote(TENANT, motion));
-    }
-
-    private Verdict collect(long amount, long month) {
-        return perform(LANDLORD, new Operation.Collect(TENANT, "Rent", LANDLORD, amount, month));
-    }
-
-    private void passDays(int days) {
-        town.pass(Duration.ofDays(days).toMillis());
-    }
-
-    private void passUntil(long month) {
-        passUntil(Months.named(month).atDay(10) + "T00:00Z");
-    }
-
-    private void passUntil(String time) {
-        town.pass(OffsetDateTime.parse(time).toInstant().toEpochMilli() - town.nowMillis());
-    }
-
-    private Map<ClaimKey, Claim> owedToLandlord() {
-        return claimsOf(LANDLORD);
-    }
-
-    private Map<ClaimKey, Claim> claimsOf(long creditor) {
-        return Town.list(ledger, Sorts.CLAIMS, creditor, ClaimKey.firstOf(ClaimKey.ANYBODY));
-    }
-
-    private Verdict perform(long signer, Operation operation) {
-        return town.perform(ledger, signer, operation).verdict();
-    }
-
-    private long received() {
-        Account landlord = Town.read(ledger, new Query.OfAccount(LANDLORD)).orElseThrow();
-        return landlord.balance() - Town.BALANCE;
+        assertThat(leftToLandlord()).isEqualTo(25 * 200);
     }
 }

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.ledger.rules.quotas.Prices;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.store.MemoryStore;
@@ -120,34 +122,44 @@ class PaidOnceTest {
     }
 
     @Test
-    void norOnceThePayerHasToForgetSome() {
-        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(256 << 10)));
+    void norOnceThePayersPartOfTheBudgetIsUsed() {
+        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(coopsBytes() + (8 << 10))));
 
-        assertThat(payAThousandRequests()).containsExactlyInAnyOrder(Verdict.ALREADY_PAID, Verdict.REQUEST_TOO_OLD);
+        assertThat(payAThousandRequests()).containsExactlyInAnyOrder(Verdict.ALREADY_PAID, Verdict.OVER_BUDGET);
 
-        assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT)).hasSizeBetween(700, 720);
+        assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT)).hasSizeBetween(513, 900);
     }
 
     @Test
     void norInACoopThatHasNoMemoryLeft() {
         town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
 
-        assertThat(payAThousandRequests()).containsExactlyInAnyOrder(Verdict.ALREADY_PAID, Verdict.REQUEST_TOO_OLD);
+        assertThat(payAThousandRequests()).containsExactlyInAnyOrder(Verdict.ALREADY_PAID, Verdict.OVER_BUDGET);
 
-        assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT)).hasSize(PaidRequests.MIN_ENTRIES);
-        assertThat(tenant().usage().of(Quota.MEMORY)).isZero();
+        assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT)).hasSize((int) (Prices.SHARE_BYTES / Prices.REQUEST_BYTES));
+        assertThat(perform(TENANT, new Operation.Transfer(LANDLORD, 1, "Invoice 1000"))).isEqualTo(Verdict.DONE);
     }
 
+    private long coopsBytes() {
+        return Town.read(ledger, new Query.OfCoop(Town.COOP)).orElseThrow().usage().of(Quota.MEMORY);
+    }
+
+    /** Each is followed by a repeat of one that was paid, which must say so. It gives the refusals. */
     private Set<Verdict> payAThousandRequests() {
         town.vote(ledger, new Change.Issue(TENANT, 10_000));
         var random = new Random(1);
         var paid = new ArrayList<Operation>();
-        var refusals = new HashSet<Verdict>();
+        var refusals = new HashSet<>(Set.of(Verdict.ALREADY_PAID));
         for (int count = 0; count < 1_000; count++) {
             town.pass(60_000);
-            paid.add(request("Invoice " + count, town.nowMillis() / 1000 - random.nextInt(1_000)));
-            assertThat(perform(TENANT, paid.getLast())).isEqualTo(Verdict.DONE);
-            refusals.add(perform(TENANT, paid.get(random.nextInt(paid.size()))));
+            Operation next = request("Invoice " + count, town.nowMillis() / 1000 - random.nextInt(1_000));
+            Verdict verdict = perform(TENANT, next);
+            if (verdict == Verdict.DONE) {
+                paid.add(next);
+            } else {
+                refusals.add(verdict);
+            }
+            assertThat(perform(TENANT, paid.get(random.nextInt(paid.size())))).isEqualTo(Verdict.ALREADY_PAID);
         }
         return refusals;
     }

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.claim.Debt;
+
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -60,7 +62,7 @@ record RandomMoneyDeeds(Townsfolk folk) {
                         .orElse(List.of());
             case 15, 16 ->
                 folk.someEntry(Sorts.DEBTS, payer, LOWEST)
-                        .map(debt -> pay(
+                        .map(debt -> folk.oneIn(2) ? payNaming(payer, Debt.of(debt.getKey().party(), payer, debt.getKey(), debt.getValue()), debt.getValue()) : pay(
                                 payer,
                                 debt.getKey().party(),
                                 partOf(debt.getValue().left()),
@@ -81,7 +83,8 @@ record RandomMoneyDeeds(Townsfolk folk) {
         long landlord = rent.recipient();
         OptionalLong month = folk.oneIn(2) ? OptionalLong.empty() : OptionalLong.of(folk.mostly(folk.month()));
         var collect = new Operation.Collect(payer, rent.name(), landlord, rent.amount(), month);
-        return switch (folk.random.nextInt(6)) {
+        return switch (folk.random.nextInt(7)) {
+            case 6 -> payNaming(payer, new Debt.Month(landlord, rent.name(), folk.month() + folk.random.nextInt(3)), Claim.ofRent(rent.name(), rent.amount(), 0));
             case 0 -> pay(payer, landlord, partOf(rent.amount()), rent.name());
             case 1 -> grant(payer, rent.confirmedBy(folk.keyOf(payer)));
             case 2 ->
@@ -109,12 +112,20 @@ record RandomMoneyDeeds(Townsfolk folk) {
                         : ClaimChange.forgive(key.party(), claim.name(), key.slot(), partOf(claim.amount())));
     }
 
+    private List<Deed> payNaming(long payer, Debt debt, Claim claim) {
+        return folk.asHolders(
+                payer, new Operation.PayDebt(payer, debt, folk.mostly(claim.paid()), partOf(claim.left()), false));
+    }
+
     /** In one of the ways that there are. */
     private List<Deed> pay(long payer, long payee, long amount, String name) {
         var request =
                 new Operation.PayRequest(payee, amount, name, folk.mostly(folk.oneIn(2) ? 0 : folk.nowMillis() / 1000));
         if (folk.oneIn(4)) {
             return run(payer, new Operation.Transfer(payee, amount, name));
+        }
+        if (folk.oneIn(3)) {
+            return folk.asHolders(payer, Operation.PayDebt.of(payer, request.request()));
         }
         if (folk.access(payer).board().areOfficers()) {
             var fromTreasury = new Operation.PayFrom(payer, request, folk.oneIn(4) ? folk.amount() : 0);

@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** A tenant's record is as version 1 left it. The network moves in March 1970, and goes on to version 3 at once. */
+/** A tenant's record is as version 1 left it. The network moves in March 1970, and goes on to the newest version at once. */
 class RentsOfVersion1Test {
     private static final long TENANT = 4;
     private static final long LANDLORD = 9;
@@ -155,7 +155,8 @@ class RentsOfVersion1Test {
         town = Town.inVersion(Version.FIRST, (number, member) -> number == TENANT ? past.apply(member) : member);
         ledger = town.open();
         passDays(70);
-        List.of(Version.SECOND, Version.THIRD).forEach(version -> town.vote(ledger, new Change.Upgrade(version, 0)));
+        town.vote(ledger, new Change.Upgrade(Version.SECOND, 0));
+        town.upgrade(ledger);
         passDays(1);
         perform(LANDLORD, new Operation.Transfer(1, 1));
     }

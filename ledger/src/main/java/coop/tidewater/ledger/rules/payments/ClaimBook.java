@@ -88,7 +88,7 @@ public final class ClaimBook {
         if (!mayHaveAny(creditor)) {
             return OptionalLong.empty();
         }
-        ClaimKey first = ClaimKey.of(creditor, name, ClaimKey.slotOf(fromMonth));
+        ClaimKey first = ClaimKey.of(creditor, name, ClaimKey.slotOf(Math.max(0, fromMonth)));
         return trees.of(Sorts.PAID, debtor).from(first, 1, first::hasNameOf).entries().stream()
                 .mapToLong(month -> month.getKey().month())
                 .findFirst();
