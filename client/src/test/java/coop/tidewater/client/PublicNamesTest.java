@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class PublicNamesTest {
     @Test
     void manyPlainReferencesDoNotPushOutASettledRent() {
-        Collected settled = Collected.NONE.with("Rent", 9, 5);
+        Collected settled = new Collected(5, List.of((9 + 1L) << 26 | ClaimKey.markOf("Rent") >>> 40));
         List<Long> plain = IntStream.range(0, 100)
                 .mapToObj(each -> ClaimKey.markOf("No. " + each))
                 .toList();

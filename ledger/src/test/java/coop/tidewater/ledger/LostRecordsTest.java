@@ -307,11 +307,12 @@ class LostRecordsTest extends TenantAndLandlord {
     }
 
     @Test
-    void whatVersion3NotedForWantOfRoomBecomesClaims() {
+    void whatVersion3NotedForWantOfRoomStaysOwed() {
         foundIn(Version.THIRD);
         holdTwoYearsWithoutRoom();
         assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0))).hasSize(1);
         upgrade();
+        withFreshKey(new Motion.Cancel("Rent"));
 
         assertThat(leftToLandlord()).isEqualTo(24 * 200);
         assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0))).isEmpty();

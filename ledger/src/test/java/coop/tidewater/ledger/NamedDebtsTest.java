@@ -307,7 +307,21 @@ class NamedDebtsTest extends TenantAndLandlord {
                         pay(month(FEBRUARY), 0, 200)))
                 .containsOnly(Verdict.OVER_BUDGET);
         assertThat(List.of(byLink(paid), byNewRequest("Dues"))).containsOnly(ALREADY_PAID);
-        assertThat(List.of(byHand(1, "Milk"), pay(month(JANUARY), 0, 50), collect(150, JANUARY))).containsOnly(DONE);
+        assertThat(List.of(byHand(1, "Milk"), collect(200, JANUARY))).containsOnly(DONE);
+    }
+
+    @Test
+    void aRentIsStillCollectedThenAndKeepsOneRecord() {
+        rentWithoutRoom();
+        town.vote(ledger, new Change.Issue(TENANT, 2_000));
+        for (long month = JANUARY; month < 6; month++) {
+            passUntil(month);
+            assertThat(List.of(pay(month(month), 0, 50), collect(200, month))).containsExactly(Verdict.OVER_BUDGET, DONE);
+        }
+        cancel("Rent");
+
+        assertThat(paidBy(TENANT)).hasSize(1);
+        assertThat(byHand(200, "Rent")).isEqualTo(ALREADY_PAID);
     }
 
     @Test

@@ -392,7 +392,7 @@ class OwedOrPaidTest extends TenantAndLandlord {
     }
 
     @Test
-    void aMonthFromBeforeItWasHeldCanBeForgivenButNoLaterOne() {
+    void aMonthFromBeforeItWasHeldCanBeForgivenThoughItHasNoClaim() {
         holdTwoYearsWithoutRoom();
 
         assertThat(Stream.of(JANUARY, 25L).map(month -> forgive("Rent", ClaimKey.slotOf(month), 200)))
@@ -476,7 +476,12 @@ class OwedOrPaidTest extends TenantAndLandlord {
     @Test
     void aLandlordsTreeSaysWhatIsOwedOfARentHeldWithoutRoom() {
         holdTwoYearsWithoutRoom();
+        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
+                .isEqualTo(Map.of(ClaimKey.of(TENANT, "Rent", 0), 24L));
 
-        assertThat(leftToLandlord()).isEqualTo(25 * 200);
+        withFreshKey(new Motion.Cancel("Rent"));
+
+        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0))).isEmpty();
+        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(0))).isEmpty();
     }
 }

@@ -102,7 +102,7 @@ public final class Sorts {
     /** By customer, its invoices of which version 2 may have forgotten a refund. */
     public static final Sort<ClaimKey, Boolean> DOUBTFUL_REFUNDS =
             new Sort<>(40, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NOTHING);
-    /** Until version 4. By landlord and name, the last month of a rent that has bounced, or was over when it was held, if its claim had no room. */
+    /** By landlord and name, the last month of a rent that has bounced, or was owed when it was held, if its claim had no room. */
     public static final Sort<ClaimKey, Long> OWED_THROUGH = ofMonths(36);
 
     /** The same in the landlord's tree, by tenant and name. */

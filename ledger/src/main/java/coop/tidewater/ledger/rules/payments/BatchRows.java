@@ -83,7 +83,7 @@ final class BatchRows {
 
     /** The room that their records need. */
     long bytes() {
-        return plans.requests().bytesFor(payer, named());
+        return plans.requests().bytesFor(payer, named()) + byName.bytes();
     }
 
     void save() {

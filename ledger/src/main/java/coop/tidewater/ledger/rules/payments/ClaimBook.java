@@ -149,24 +149,75 @@ public final class ClaimBook {
         return meter.limitsOf(accounts.get(holder).orElseThrow()).allow(bytes);
     }
 
-    /**
-     * Writes down the months that a rent owes through that one, where they have no claim yet. That needs no room, since a debt must not
-     * be lost for want of it. Only time makes such months, and a debtor who is over its quota can set up no further rent.
-     */
+    /** Writes down the months that a rent owes through that one, where they have no claim yet. The caller has seen to the room. */
     void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
-        // Version 1 let a rent name an account that did not exist.
-        if (!trees.hasAccount(rent.recipient())) {
-            return;
+        for (long month : unwritten(debtor, rent, lastMonth)) {
+            put(rent.recipient(), keyOf(debtor, rent, month), Claim.ofRent(rent.name(), rent.amount(), month));
         }
-        Months.owed(rent.nextMonth(), lastMonth).forEach(month -> {
-            ClaimKey key = ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month));
-            if (find(rent.recipient(), key).isEmpty()) {
-                put(rent.recipient(), key, Claim.ofRent(rent.name(), rent.amount(), month));
-            }
-        });
     }
 
-    /** The caller has seen to the room, if it needs any. */
+    long bytesToAccrue(long debtor, Mandate.Monthly rent, long lastMonth) {
+        return unwritten(debtor, rent, lastMonth).length * Prices.of(Claim.ofRent(rent.name(), rent.amount(), 0));
+    }
+
+    /** The same as one claim, under the oldest month. */
+    void accrueTogether(long debtor, Mandate.Monthly rent, long lastMonth) {
+        long[] months = unwritten(debtor, rent, lastMonth);
+        if (months.length > 0) {
+            long amount = rent.amount() * Math.min(months.length, Long.MAX_VALUE / rent.amount());
+            put(rent.recipient(), keyOf(debtor, rent, months[0]), Claim.ofRent(rent.name(), amount, months[0]));
+        }
+    }
+
+    /** Version 1 let a rent name an account that did not exist. */
+    private long[] unwritten(long debtor, Mandate.Monthly rent, long lastMonth) {
+        return Months.owed(rent.nextMonth(), lastMonth)
+                .filter(month -> trees.hasAccount(rent.recipient())
+                        && find(rent.recipient(), keyOf(debtor, rent, month)).isEmpty())
+                .toArray();
+    }
+
+    private static ClaimKey keyOf(long debtor, Mandate.Monthly rent, long month) {
+        return ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month));
+    }
+
+    /** A month that has bounced stays owed, whenever its mandate ends. */
+    void keepBounced(long debtor, Mandate.Monthly rent, long month) {
+        if (hasRoom(debtor, bytesToAccrue(debtor, rent.notBefore(month), month))) {
+            accrue(debtor, rent.notBefore(month), month);
+        } else {
+            noteOwedThrough(debtor, rent, month);
+        }
+    }
+
+    /** For months whose claims have no room. Their mandate's room covers the note. */
+    void noteOwedThrough(long debtor, Mandate.Monthly rent, long month) {
+        setNote(debtor, keyOfNote(rent), Optional.of(Math.max(month, owedThrough(debtor, rent))));
+    }
+
+    /** The last month that is so noted, or -1. */
+    long owedThrough(long debtor, Mandate.Monthly rent) {
+        return trees.hasAccount(rent.recipient())
+                ? trees.of(Sorts.OWED_THROUGH, debtor).get(keyOfNote(rent)).orElse(-1L)
+                : -1;
+    }
+
+    void dropOwedThrough(long debtor, Mandate.Monthly rent) {
+        if (owedThrough(debtor, rent) >= 0) {
+            setNote(debtor, keyOfNote(rent), Optional.empty());
+        }
+    }
+
+    void setNote(long debtor, ClaimKey key, Optional<Long> month) {
+        trees.of(Sorts.OWED_THROUGH, debtor).set(key, month);
+        trees.of(Sorts.CLAIMED_THROUGH, key.party()).set(key.withParty(debtor), month);
+    }
+
+    private static ClaimKey keyOfNote(Mandate.Monthly rent) {
+        return ClaimKey.of(rent.recipient(), rent.name(), 0);
+    }
+
+    /** The caller has seen to the room. A month is settled even without any, by at most two records for each mandate. */
     void put(long creditor, ClaimKey key, Claim claim) {
         Optional<Claim> before = remove(creditor, key);
         accounts.change(creditor, Account::asCreditor);
@@ -215,12 +266,13 @@ public final class ClaimBook {
         meter.hold(key.slot() == ClaimKey.INVOICE ? creditor : key.party(), (isThere ? 1 : -1) * Prices.of(claim));
     }
 
-    /** No mandate can owe a month that was over before it was granted, so such a month cannot be paid again without its record. */
+    /** No mandate can owe a month that was over before it was granted, so such a month is not paid again without its record. */
     private void dropLapsedMonths(long creditor, ClaimKey key) {
         ClaimKey first = key.withParty(creditor).withSlot(ClaimKey.slotOf(0));
         long thisMonth = Months.earliestAt(timeMillis);
+        boolean isFull = !hasRoom(key.party(), 1);
         trees.of(Sorts.PAID, key.party()).from(first, SWEPT, first::hasNameOf).entries().stream()
-                .filter(old -> old.getKey().month() < thisMonth && old.getValue().hasLapsedAt(timeMillis))
+                .filter(old -> old.getKey().month() < thisMonth && (isFull || old.getValue().hasLapsedAt(timeMillis)))
                 .forEach(old -> list(creditor, old.getKey().withParty(key.party()), old.getValue(), false));
     }
 }

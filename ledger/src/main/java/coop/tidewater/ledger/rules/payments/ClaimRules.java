@@ -162,9 +162,12 @@ public final class ClaimRules {
         if (inAll > claim.amount() - claim.paid() || inAll < claim.forgiven()) {
             return Effect.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
         }
-        return key.isOfRent() && isUnconfirmed(creditor, change)
-                ? Effect.refused(Verdict.MANDATE_HELD)
-                : putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven());
+        if (key.isOfRent() && isUnconfirmed(creditor, change)) {
+            return Effect.refused(Verdict.MANDATE_HELD);
+        }
+        return debts.hasRoomFor(creditor, key, claim.withForgiven(inAll))
+                ? putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven())
+                : Effect.refused(Verdict.OVER_BUDGET);
     }
 
     /** One that has not begun is a debt only once a part of it is paid. */
@@ -180,7 +183,7 @@ public final class ClaimRules {
         return claims.find(creditor, change.key()).isEmpty()
                 && debts.of(change.party())
                         .rentCalled(change.name(), creditor)
-                        .filter(Mandate.Monthly::held)
+                        .filter(rent -> rent.held() && change.key().month() > claims.owedThrough(change.party(), rent))
                         .isPresent();
     }
 

@@ -1,5 +1,8 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.ledger.rules.quotas.Prices;
+
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.protocol.state.Account;
@@ -84,6 +87,29 @@ public final class DebtBook {
         return of(payer);
     }
 
+    /** Paying whole months that have begun, the oldest first, needs none. */
+    boolean hasRoomFor(long creditor, ClaimKey key, Claim claim) {
+        if (!key.isOfRent() || key.party() == ClaimKey.ANYBODY) {
+            return true;
+        }
+        long passedOverBytes = settledRent(of(key.party()), creditor, key, claim)
+                .map(rent -> claims.bytesToAccrue(key.party(), rent, key.month() - 1))
+                .orElse(0L);
+        return claims.hasRoom(key.party(), passedOverBytes + bytesToWrite(creditor, key, claim));
+    }
+
+    long bytesToWrite(long creditor, ClaimKey key, Claim claim) {
+        boolean isKept = key.isOfRent() && (claim.isOpen() || key.month() > Months.latestAt(timeMillis));
+        return isKept && claims.find(creditor, key).isEmpty() ? Prices.of(claim) : 0;
+    }
+
+    /** The mandate that would still owe that month, were it not told that it is settled. */
+    private static Optional<Mandate.Monthly> settledRent(Book book, long creditor, ClaimKey key, Claim claim) {
+        return key.isOfRent() && !claim.isOpen()
+                ? book.rentCalled(claim.name(), creditor).filter(rent -> rent.isDueIn(key.month()))
+                : Optional.empty();
+    }
+
     /** For a claim that has been paid, forgiven or answered. */
     void put(long creditor, ClaimKey key, Claim claim) {
         long debtor = key.party();
@@ -93,9 +119,7 @@ public final class DebtBook {
         }
         Book book = of(debtor);
         Access access = withoutStaleApprovals(book.access(), creditor, key, claim);
-        Optional<Mandate.Monthly> rent = key.isOfRent() && !claim.isOpen()
-                ? book.rentCalled(claim.name(), creditor).filter(found -> found.isDueIn(key.month()))
-                : Optional.empty();
+        Optional<Mandate.Monthly> rent = settledRent(book, creditor, key, claim);
         if (rent.isPresent()) {
             claims.accrue(debtor, rent.get(), key.month() - 1);
             access = access.withMonthlies(each -> each.equals(rent.get()) ? each.notBefore(key.month() + 1) : each);

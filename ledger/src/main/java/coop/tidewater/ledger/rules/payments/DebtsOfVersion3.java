@@ -31,7 +31,6 @@ public final class DebtsOfVersion3 {
     private final Trees trees;
     private final Meter meter;
     private final ClaimBook claims;
-    private final long timeMillis;
     private final long lastMillisOfVersion2;
 
     /** Only a version 2 that ran for so long can have forgotten a refund. */
@@ -41,8 +40,7 @@ public final class DebtsOfVersion3 {
         this.accounts = records.accounts();
         this.trees = trees;
         this.meter = meter;
-        this.timeMillis = block.timeMillis();
-        this.claims = new ClaimBook(records, trees, meter, timeMillis);
+        this.claims = new ClaimBook(records, trees, meter, block.timeMillis());
         VersionEnds ends = block.versionEnds();
         this.lastMillisOfVersion2 = ends.secondMillis();
         long firstDay = Claim.dayAt(Math.max(ends.firstMillis(), block.genesis().timeMillis()));
@@ -51,8 +49,8 @@ public final class DebtsOfVersion3 {
 
     /** @param account as the older version left it */
     public void convert(long number, Account account) {
-        if (account.extended().isPresent()) {
-            convertRents(number, account, account.extended().get());
+        if (account.extended().filter(access -> access.mandates().size() > 1).isPresent()) {
+            convertRents(number, account.extended().get());
         }
         if (hasForgottenRefunds && account.isCreditor()) {
             Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
@@ -65,7 +63,7 @@ public final class DebtsOfVersion3 {
     }
 
     /** Version 1 allowed two rents to one landlord that differ only in spelling. Equal amounts were one rent, and others get names of their own. */
-    private void convertRents(long tenant, Account account, Access stored) {
+    private void convertRents(long tenant, Access stored) {
         var kept = new ArrayList<Mandate>();
         for (Mandate mandate : stored.mandates()) {
             if (!(mandate instanceof Mandate.Monthly rent) || !trees.hasAccount(rent.recipient())) {
@@ -86,10 +84,8 @@ public final class DebtsOfVersion3 {
             accounts.change(tenant, found -> found.withCollected(found.collected().explainedBy(stored)).withAccess(access));
             new AccessLists(trees, claims).update(tenant, Optional.of(stored), accounts.get(tenant).orElseThrow());
             meter.hold(tenant, Prices.of(access) - Prices.of(stored));
-        }
-        if (mayHaveNotes(account, stored)) {
             all(trees.of(Sorts.OWED_THROUGH, tenant))
-                    .forEach(note -> writeNotedMonths(tenant, stored, access, note.getKey(), note.getValue()));
+                    .forEach(note -> moveNote(tenant, stored, access, note.getKey(), note.getValue()));
         }
     }
 
@@ -111,24 +107,17 @@ public final class DebtsOfVersion3 {
         return new Mandate.Monthly(rent.key(), name, rent.recipient(), rent.amount(), rent.nextMonth(), rent.held());
     }
 
-    /** Version 3 noted only the last owed month of a rent that was held, or that bounced while its payer had no room. */
-    private boolean mayHaveNotes(Account account, Access stored) {
-        boolean isFull = account.usage().of(Quota.MEMORY) > Prices.SHARE_BYTES / 2;
-        return account.tree().isPresent()
-                && stored.monthlies()
-                        .anyMatch(rent -> rent.held() || (isFull && rent.isDueIn(Months.latestAt(timeMillis))));
-    }
-
-    /** A twin's note has its amount in place of the slot. */
-    private void writeNotedMonths(long tenant, Access stored, Access converted, ClaimKey note, long lastMonth) {
+    /** Twins shared one note of their last owed month, or had one each with the amount in place of the slot. */
+    private void moveNote(long tenant, Access stored, Access converted, ClaimKey note, long lastMonth) {
+        if (note.slot() != 0) {
+            claims.setNote(tenant, note, Optional.empty());
+        }
         stored.monthlies()
                 .filter(rent -> ClaimKey.of(rent.recipient(), rent.name(), 0).hasNameOf(note)
                         && (note.slot() == 0 || note.slot() == rent.amount()))
                 .flatMap(rent -> Stream.of(rent, apart(rent)))
                 .filter(converted.mandates()::contains)
-                .forEach(rent -> claims.accrue(tenant, rent, lastMonth));
-        trees.of(Sorts.OWED_THROUGH, tenant).remove(note);
-        trees.of(Sorts.CLAIMED_THROUGH, note.party()).remove(note.withParty(tenant));
+                .forEach(rent -> claims.noteOwedThrough(tenant, rent, lastMonth));
     }
 
     /** Version 2 dropped a refund before its invoice, and let a new invoice inherit the lapsed refund of an earlier one with its name. */

@@ -169,32 +169,28 @@ public final class PaymentRules {
             return Verdict.PAYER_LOCKED;
         }
         long month = wanted.month().orElseGet(() -> Months.at(timeMillis, ZoneOffset.UTC));
-        return month > Months.latestAt(timeMillis)
-                ? Verdict.NOT_DUE
-                : collect(signer.number(), wanted, new Debt.Month(mandate.recipient(), mandate.name(), month));
+        return month > Months.latestAt(timeMillis) ? Verdict.NOT_DUE : collect(signer.number(), wanted, mandate, month);
     }
 
-    private Verdict collect(long signer, Operation.Collect wanted, Debt.Month month) {
+    private Verdict collect(long signer, Operation.Collect wanted, Mandate.Monthly rent, long month) {
         long payer = wanted.payer();
-        Claim owed = debts.between(payer, month.creditor())
-                .find(month)
-                .filter(Claim::isOpen)
-                .orElse(null);
+        var debt = new Debt.Month(rent.recipient(), rent.name(), month);
+        Claim owed = debts.between(payer, rent.recipient()).find(debt).filter(Claim::isOpen).orElse(null);
         if (owed == null) {
             return Verdict.NOT_DUE;
         }
         if (wanted.amount() != owed.left()) {
             return wanted.amount() > owed.left() ? Verdict.BEYOND_CLAIM : Verdict.NO_MANDATE;
         }
-        if (signer == month.creditor()) {
+        if (signer == rent.recipient()) {
             debts.claims().acceptTenant(signer, payer);
         }
-        Verdict verdict = move(payer, month.creditor(), owed.left(), true);
-        if (verdict == Verdict.DONE) {
-            debts.put(month.creditor(), month.keyFor(payer), owed.withPayment(owed.left()));
-        } else if (verdict == Verdict.INSUFFICIENT_FUNDS && signer != payer) {
-            // This also sets the payer's record, and only a record that is set has its statement's lines chained.
-            debts.claims().put(month.creditor(), month.keyFor(payer), owed);
+        Verdict verdict = carryOut(wanted.credit(signer).orElseThrow(), plans.ofPart(payer, debt, owed, owed.left()))
+                .verdict();
+        if (verdict == Verdict.INSUFFICIENT_FUNDS && signer != payer) {
+            // The payer's statement gets a line, and only a record that is set has its lines chained.
+            accounts.change(payer, same -> same);
+            debts.claims().keepBounced(payer, rent, month);
             return Verdict.PAYER_SHORT;
         }
         return verdict;

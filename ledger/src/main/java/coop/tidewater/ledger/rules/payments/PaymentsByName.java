@@ -122,6 +122,13 @@ final class PaymentsByName {
                 || claims.mayHaveBesides(payer, sealed);
     }
 
+    /** The room that they need, for months that are paid in part. */
+    long bytes() {
+        return paid.entrySet().stream()
+                .mapToLong(each -> debts.bytesToWrite(each.getKey().creditor, each.getKey().key, each.getValue()))
+                .sum();
+    }
+
     void save() {
         paid.forEach((place, claim) -> debts.put(place.creditor, place.key, claim));
     }

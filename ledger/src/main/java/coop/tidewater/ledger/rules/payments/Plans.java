@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.protocol.claim.ClaimKey;
+
 import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.Debt;
@@ -52,26 +54,25 @@ public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayR
         if (amount > claim.left()) {
             return Plan.refused(Verdict.BEYOND_CLAIM);
         }
-        Verdict ofMonth = debt instanceof Debt.Month month ? checkAhead(book, month, claim) : Verdict.DONE;
-        return ofMonth == Verdict.DONE
-                ? Plan.owed(() -> debts.put(debt.creditor(), debt.keyFor(payer), claim.withPayment(amount)))
-                : Plan.refused(ofMonth);
+        return debt instanceof Debt.Month month && isTooFarAhead(book, month)
+                ? Plan.refused(Verdict.NOT_DUE)
+                : ofPart(payer, debt, claim, amount);
     }
 
-    /** Months that have not begun are paid in their order, so that none is written down as owed before its time. Each needs room. */
-    private Verdict checkAhead(Book book, Debt.Month debt, Claim claim) {
-        if (debt.month() <= Months.latestAt(book.timeMillis())) {
-            return Verdict.DONE;
-        }
-        boolean isItsTurn = book.rentCalled(debt.name(), debt.creditor())
-                .map(rent -> debt.month() <= Book.nextToPayAhead(rent, book.timeMillis()))
-                .orElse(true);
-        if (!isItsTurn) {
-            return Verdict.NOT_DUE;
-        }
-        return claim.paid() > 0 || requests.hasRoom(book.payer(), Prices.of(claim))
-                ? Verdict.DONE
-                : Verdict.OVER_BUDGET;
+    /** For a debt of which so much can be paid. */
+    Plan ofPart(long payer, Debt.Claimed debt, Claim claim, long amount) {
+        ClaimKey key = debt.keyFor(payer);
+        Claim after = claim.withPayment(amount);
+        return debts.hasRoomFor(debt.creditor(), key, after)
+                ? Plan.owed(() -> debts.put(debt.creditor(), key, after))
+                : Plan.refused(Verdict.OVER_BUDGET);
+    }
+
+    /** Months that have not begun are paid in their order, so that none is written down as owed before its time. */
+    private static boolean isTooFarAhead(Book book, Debt.Month debt) {
+        return book.rentCalled(debt.name(), debt.creditor())
+                .filter(rent -> debt.month() > Book.nextToPayAhead(rent, book.timeMillis()))
+                .isPresent();
     }
 
     /** One that gives only a reference. If that is no debt's name, it is an ordinary payment. */
@@ -91,7 +92,10 @@ public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayR
     Plan ofName(long payer, Operation.Transfer transfer) {
         PaymentsByName payments = byName(payer);
         Verdict verdict = payments.pay(transfer);
-        return verdict == Verdict.DONE ? Plan.owed(payments::save) : Plan.refused(verdict);
+        if (verdict != Verdict.DONE) {
+            return Plan.refused(verdict);
+        }
+        return requests.hasRoom(payer, payments.bytes()) ? Plan.owed(payments::save) : Plan.refused(Verdict.OVER_BUDGET);
     }
 
     /** That payment, made once for a dated request. */
