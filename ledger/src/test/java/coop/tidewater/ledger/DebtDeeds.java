@@ -1,5 +1,9 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.claim.Debt.Request;
+import coop.tidewater.protocol.claim.Debt.Month;
+import coop.tidewater.protocol.claim.Debt.Refund;
+import coop.tidewater.protocol.claim.Debt.Invoice;
 import coop.tidewater.ledger.ModelTab.Debt;
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.Version;
@@ -115,7 +119,37 @@ final class DebtDeeds {
                 .orElse(access.keys().getFirst());
     }
 
+    /** Such a payment is often made again later, when it is stale. */
+    private List<Deed> namingItsDebt(ModelTab tab) {
+        long month = ModelTab.lastOpenMonth(folk.nowMillis()) + folk.oneOf(List.of(-2, -1, 0, 0, 1, 1, 2, 3));
+        long payer = tab.debtor;
+        Debt known = null;
+        coop.tidewater.protocol.claim.Debt debt;
+        if (folk.oneIn(3)) {
+            long made = Math.max(0, folk.nowMillis() / 1000 - folk.oneOf(List.of(0, 0, 0, 60, 3_000_000, 40_000_000)));
+            debt = new Request(tab.creditor, spelt(tab), amountFor(tab), folk.oneIn(8) ? 0 : made);
+        } else if (tab.refund != null && folk.oneIn(2)) {
+            known = tab.refund;
+            debt = new Refund(tab.creditor, spelt(tab));
+        } else if ((tab.invoice != null && folk.oneIn(2)) || month < 0) {
+            known = tab.invoice;
+            payer = folk.oneIn(3) ? folk.random.nextLong(1, TREASURY + 1) : payer;
+            debt = new Invoice(tab.creditor, spelt(tab), tab.debtor, known == null || folk.oneIn(3) ? 0 : known.secret);
+        } else {
+            known = tab.months.getOrDefault(month, tab.rent == null ? null : new Debt(tab.rent.amount));
+            debt = new Month(tab.creditor, spelt(tab), month);
+        }
+        long amount = known != null && known.isOpen() && folk.oneIn(2) ? known.left() : folk.oneOf(AMOUNTS);
+        Operation payment = debt instanceof Request link
+                ? Operation.PayDebt.of(payer, link)
+                : new Operation.PayDebt(payer, debt, known == null || folk.oneIn(8) ? 0 : known.paid, amount, false);
+        return payer == TREASURY && folk.oneIn(2) ? List.of(new Deed(BOOKKEEPER, payment)) : asHolders(payer, payment);
+    }
+
     private List<Deed> payment(ModelTab tab) {
+        if (model.isInVersion4() && folk.oneIn(2)) {
+            return namingItsDebt(tab);
+        }
         long amount = amountFor(tab);
         long made = folk.oneIn(3) ? 0 : folk.nowMillis() / 1000;
         var request = new Operation.PayRequest(tab.creditor, amount, spelt(tab), made);
@@ -142,7 +176,8 @@ final class DebtDeeds {
     private Operation perhapsSearched(long payer, Operation.PayRequest request) {
         boolean findsNone = request.madeSecond() <= model.lastSecondOfVersion1
                 && folk.committee().roster().version() >= Version.THIRD
-                && !model.wasPaidInVersion1(payer, request.transfer());
+                && !model.wasPaidInVersion1(payer, request.transfer())
+                && !model.findsOnStatement(payer, request.transfer());
         return findsNone && !folk.oneIn(4) ? request.asSearched() : request;
     }
 

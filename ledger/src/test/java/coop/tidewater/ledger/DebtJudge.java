@@ -119,6 +119,11 @@ final class DebtJudge {
                         signer == DebtDeeds.BOOKKEEPER ? "allowance" : "approval",
                         verdict,
                         model.request(payment.treasury(), payment.invoice()).or(Verdict.APPROVED, isFirstOfficer));
+            case Operation.PayDebt asked ->
+                compare(
+                        asked.debt().getClass().getSimpleName(),
+                        verdict,
+                        model.payDebt(asked).or(Verdict.APPROVED, isFirstOfficer));
             case Operation.Collect collect -> {
                 Access payer = folk.access(collect.payer());
                 compare(
@@ -185,6 +190,7 @@ final class DebtJudge {
         boolean anyRefusalWillDo =
                 ledger.roster().version() < Version.THIRD && !answer.allowed().contains(Verdict.DONE);
         if (!answer.or(Verdict.OVER_BUDGET, areQuotasFull)
+ .or(Verdict.CANNOT_TELL, !model.isInVersion4() && answer.isAnyRefusal())
                 .or(verdict, anyRefusalWillDo && verdict != Verdict.DONE)
                 .allowed()
                 .contains(verdict)) {
@@ -203,7 +209,7 @@ final class DebtJudge {
                 listed.put(key.month(), claim);
             }
         });
-        List<Debt> owed = tab.payable(true);
+        List<Debt> owed = tab.months.values().stream().filter(Debt::isOpen).toList();
         if (listed.values().stream().mapToLong(Claim::left).sum()
                 != owed.stream().mapToLong(Debt::left).sum()) {
             throw disagreement("an ended mandate leaves another sum owed\n" + listed);

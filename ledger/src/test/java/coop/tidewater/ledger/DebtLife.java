@@ -1,5 +1,10 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.tree.Sorts;
+
 import static coop.tidewater.ledger.DebtDeeds.BOOKKEEPER;
 import static coop.tidewater.ledger.DebtDeeds.EMPLOYER;
 import static coop.tidewater.ledger.DebtDeeds.PEOPLE;
@@ -49,6 +54,8 @@ final class DebtLife {
     private final Consumer<String> seen;
     private final Map<Object, Boolean> usualKinds = new HashMap<>();
     private final List<List<Deed>> done = new ArrayList<>();
+    private final long firstDayOfVersion2;
+    private boolean wasVersion2Long;
 
     /** @param seen is told what kinds of things happen */
     DebtLife(long seed, int version, Consumer<String> seen) {
@@ -66,6 +73,10 @@ final class DebtLife {
             town.pass(1); // Until its clock goes on, the network counts as standing still.
         } else {
             town.pass(Duration.ofDays(folk.random.nextInt(1, 365)).toMillis());
+        }
+        this.firstDayOfVersion2 = version == Version.FIRST ? Claim.dayAt(past.moveMillis) : 0;
+        if (version == Version.FOURTH) {
+            model.beginVersion4(0, false, (_, _) -> false);
         }
         model.passTo(town.nowMillis());
         found();
@@ -86,10 +97,23 @@ final class DebtLife {
         order(folk.asTrustees(TREASURY, new Operation.Vote(TREASURY, new Motion.Grant(allowance))));
     }
 
-    void upgrade() {
-        model.endVersion2();
-        judge.endVersion2();
-        enact(new Change.Upgrade(Version.THIRD, 0));
+    void upgrade(int version) {
+        if (ledger.roster().version() == Version.SECOND) {
+            model.endVersion2();
+            judge.endVersion2();
+            wasVersion2Long = Claim.dayAt(town.nowMillis()) - firstDayOfVersion2 > Claim.KEPT_DAYS;
+        }
+        enact(new Change.Upgrade(version, 0));
+        if (version == Version.FOURTH) {
+            long second = town.nowMillis() / 1000 + 1;
+            town.order(ledger);
+            model.beginVersion4(second, wasVersion2Long, this::isStillHeld);
+        }
+    }
+
+    private boolean isStillHeld(ModelTab tab, long slot) {
+        return folk.read(new Query.OfEntry<>(Sorts.SETTLED, tab.creditor, ClaimKey.of(tab.debtor, tab.name, slot)))
+                .isPresent();
     }
 
     void step() {
@@ -136,6 +160,7 @@ final class DebtLife {
     private boolean isUsual(Operation operation) {
         Object kind = switch (operation) {
             case Operation.ChangeClaim claim -> claim.change().deed();
+            case Operation.PayDebt payment -> payment.debt().getClass();
             case Operation.Vote vote -> vote.motion().getClass();
             default -> operation.getClass();
         };

@@ -1,5 +1,11 @@
 package coop.tidewater.ledger;
 
+import java.time.Duration;
+
+import java.util.function.BiPredicate;
+import coop.tidewater.protocol.claim.Debt.Month;
+import coop.tidewater.protocol.claim.Debt.Refund;
+import coop.tidewater.protocol.claim.Debt.Invoice;
 import static coop.tidewater.ledger.ModelAnswer.CHANGES_NOTHING;
 import static coop.tidewater.ledger.ModelAnswer.REFUSED;
 import static coop.tidewater.ledger.ModelAnswer.done;
@@ -32,6 +38,7 @@ import java.util.stream.Stream;
  */
 final class DebtModel {
     private static final int REMEMBERED_REQUESTS = 32;
+    private static final Duration LIFE_OF_LINK = Duration.ofDays(400);
     private static final int MAX_MANDATES = 16;
     private static final int MAX_SETTLED_RENTS = 24;
 
@@ -54,6 +61,15 @@ final class DebtModel {
 
     /** With its month. From version 3 on, only those whose mandates had ended by then. */
     private final Map<ModelTab, Long> collectedInVersion1 = new HashMap<>();
+
+    /** By their terms and dates. */
+    private final Map<Request, Set<Long>> paidLinks = new HashMap<>();
+
+    /** Those who had paid more than an older version promised to remember. */
+    private final Set<Long> mayHaveLostMarks = new HashSet<>();
+
+    /** When version 4 began. Until then the model follows the manual of version 3. */
+    private long datedFromSecond = Long.MAX_VALUE;
 
     private long nowMillis;
 
@@ -86,7 +102,7 @@ final class DebtModel {
 
     void passTo(long millis) {
         nowMillis = millis;
-        tabs().toList().forEach(tab -> tab.passTo(millis, reverseOf(tab)));
+        tabs().toList().forEach(tab -> tab.passTo(millis, reverseOf(tab), !isInVersion4()));
     }
 
     void collectInVersion1(ModelTab tab, long month) {
@@ -104,6 +120,108 @@ final class DebtModel {
         tabs().toList().forEach(tab -> tab.endVersion2(nowMillis, reverseOf(tab)));
     }
 
+    boolean isInVersion4() {
+        return datedFromSecond != Long.MAX_VALUE;
+    }
+
+    /** @param isStillHeld whether the creditor's tree has the ended claim in that slot, though the older version took it for forgotten */
+    void beginVersion4(long second, boolean wasVersion2Long, BiPredicate<ModelTab, Long> isStillHeld) {
+        tabs().map(tab -> tab.debtor).filter(this::mayHaveForgotten).forEach(mayHaveLostMarks::add);
+        datedFromSecond = second;
+        tabs().forEach(tab -> {
+            tab.invoice = tab.invoice == null && isStillHeld.test(tab, ClaimKey.INVOICE) ? tab.lastInvoice : tab.invoice;
+            tab.refund = tab.refund == null && isStillHeld.test(tab, ClaimKey.REFUND) ? tab.lastRefund : tab.refund;
+        });
+        tabs().toList().forEach(tab -> tab.endVersion3(nowMillis, reverseOf(tab), wasVersion2Long));
+    }
+
+    ModelAnswer payDebt(Operation.PayDebt asked) {
+        long payer = asked.payer();
+        ModelTab tab = tab(payer, asked.debt().creditor(), asked.debt().name());
+        return switch (asked.debt()) {
+            case Invoice invoice -> {
+                Debt found = tab(invoice.debtor(), tab.creditor, tab.name).invoice;
+                boolean mayPay = found != null
+                        && found.consent != Consent.DECLINED
+                        && (found.secret == invoice.secret() || (invoice.secret() == 0 && invoice.debtor() == payer));
+                yield payPart(asked, mayPay ? found : null);
+            }
+            case Refund _ -> payPart(asked, tab.refund).or(Verdict.NO_SUCH_CLAIM, hasRefundInDoubt(tab) && tab.refund != null && !tab.refund.isOpen());
+            case Month month -> payMonth(asked, tab, month.month());
+            case coop.tidewater.protocol.claim.Debt.Request link ->
+                once(payer, link.transfer(), link.madeSecond(), asked.searched(), isDated(link.madeSecond()));
+        };
+    }
+
+    private ModelAnswer payPart(Operation.PayDebt asked, Debt debt) {
+        if (debt == null || !debt.isOpen()) {
+            return only(debt == null ? Verdict.NO_SUCH_CLAIM : Verdict.ALREADY_PAID);
+        }
+        if (asked.paid() != debt.paid || asked.amount() > debt.left()) {
+            return only(asked.paid() != debt.paid ? Verdict.PAID_MEANWHILE : Verdict.BEYOND_CLAIM);
+        }
+        return pay(asked.payer(), asked.debt().creditor(), asked.amount(), List.of(debt));
+    }
+
+    private ModelAnswer payMonth(Operation.PayDebt asked, ModelTab tab, long month) {
+        boolean isComing = tab.rent != null && month >= tab.rent.firstMonth && month > ModelTab.lastOpenMonth(nowMillis);
+        Debt debt = tab.months.getOrDefault(month, isComing ? new Debt(tab.rent.amount) : null);
+        ModelAnswer notOwed = only(tab.rent == null ? Verdict.NO_SUCH_CLAIM : Verdict.NOT_DUE);
+        if (debt == null) {
+            return notOwed;
+        }
+        ModelAnswer answer = payPart(asked, debt).then(() -> tab.months.put(month, debt));
+        if (debt.isSettled()) {
+            boolean mayLackItsRecord = month < ModelTab.firstOpenMonth(nowMillis)
+                    || debt.lastChangeDay <= Duration.ofSeconds(datedFromSecond).toDays();
+            return mayLackItsRecord ? answer.or(notOwed) : answer;
+        }
+        boolean isOutOfTurn = isComing && month > Math.max(tab.nextMonth(), ModelTab.lastOpenMonth(nowMillis) + 1);
+        return isOutOfTurn ? REFUSED : answer;
+    }
+
+    private boolean isDated(long madeSecond) {
+        return madeSecond > 0 && madeSecond >= datedFromSecond;
+    }
+
+    private boolean hasLapsed(long madeSecond) {
+        return isDated(madeSecond) && nowMillis / 1000 - madeSecond > LIFE_OF_LINK.toSeconds();
+    }
+
+    private boolean hasPaidALink(Request terms) {
+        return paidLinks.getOrDefault(terms, Set.of()).stream().anyMatch(made -> !hasLapsed(made));
+    }
+
+    /** A request under version 4. */
+    private ModelAnswer once(long payer, Operation.Transfer request, long made, boolean isSearched, boolean isALink) {
+        Request terms = termsOf(payer, request);
+        boolean isThatLink = paidLinks.getOrDefault(terms, Set.of()).contains(made);
+        boolean isPaid = isThatLink
+                || (isALink
+                        ? timesOf(terms).anyMatch(time -> time >= made)
+                        : timesOf(terms).findAny().isPresent() || hasPaidALink(terms));
+        boolean isNamedLikeARun = !isALink && runs.containsKey(new Run(payer, terms.tab.name));
+        boolean isInDoubt = !isSearched && ((!isALink && mayHaveLostMarks.contains(payer)) || made <= lastSecondOfVersion1);
+        ModelAnswer answer;
+        if (isPaid) {
+            answer = only(Verdict.ALREADY_PAID).or(Verdict.CLAIM_EXISTS, !terms.tab.payable(false).isEmpty());
+        } else if (hasLapsed(made) || isNamedLikeARun) {
+            answer = only(Verdict.REQUEST_TOO_OLD);
+        } else if (!isSearched && made <= lastSecondOfVersion1 && paidInVersion1.contains(terms)) {
+            answer = only(Verdict.CANNOT_TELL);
+        } else {
+            answer = payByName(terms.tab, request.amount(), false).then(() -> {
+                if (isALink) {
+                    paidLinks.computeIfAbsent(terms, _ -> new HashSet<>()).add(made);
+                } else {
+                    paidRequests.put(terms, made > 0 ? made : nowMillis / 1000);
+                }
+            });
+        }
+        return answer.or(Verdict.CANNOT_TELL, isInDoubt)
+                .or(Verdict.REQUEST_TOO_OLD, hasLapsed(made) || isNamedLikeARun);
+    }
+
     ModelAnswer transfer(long payer, Operation.Transfer transfer) {
         return payByName(tab(payer, transfer.recipient(), transfer.reference()), transfer.amount(), false);
     }
@@ -117,17 +235,31 @@ final class DebtModel {
                 .sum();
         return between.stream()
                         .allMatch(
-                                tab -> isOrdinary(tab) || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
+                                tab -> !mustBeListed(tab, transfer) || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
                 ? pay(payer, transfer.recipient(), transfer.amount(), List.of())
                         .or(Verdict.CANNOT_TELL, hasSettledAnUnknownRent(payer))
                         .or(
                                 Verdict.UNSEEN_NAME,
                                 claims > SealedTransfer.MAX_NAMES
                                         || between.stream()
-                                                .anyMatch(tab -> hasRefundInDoubt(tab)
+                                                .anyMatch(tab -> (hasRefundInDoubt(tab) || !isOrdinary(tab) || tab.hasAMonthOwed())
                                                         && !transfer.otherNames()
                                                                 .contains(ClaimKey.markOf(tab.name))))
                 : REFUSED;
+    }
+
+    /** From version 4 on, an invoice or a refund that ended long ago counts only for its own amount, and only if it ended under that version. */
+    private boolean mustBeListed(ModelTab tab, SealedTransfer transfer) {
+        boolean isOld = isInVersion4()
+                && tab.rent == null
+                && tab.payable(false).isEmpty()
+                && !tab.hasSettledFrom(ModelTab.firstOpenMonth(nowMillis))
+                && tab.invoiceAndRefund()
+                        .filter(Debt::isSettled)
+                        .allMatch(debt -> debt.isForgottenAt(nowMillis)
+                                && (debt.amount != transfer.amount()
+                                        || debt.lastChangeDay <= Duration.ofSeconds(datedFromSecond).toDays()));
+        return !isOld && !isOrdinary(tab);
     }
 
     void payInVersion1(long payer, Operation.Transfer request) {
@@ -136,6 +268,11 @@ final class DebtModel {
 
     boolean wasPaidInVersion1(long payer, Operation.Transfer request) {
         return paidInVersion1.contains(termsOf(payer, request));
+    }
+
+    /** Only from then on can the signer's word lift the doubt about a mark that was dropped. */
+    boolean findsOnStatement(long payer, Operation.Transfer request) {
+        return isInVersion4() && timesOf(termsOf(payer, request)).findAny().isPresent();
     }
 
     private Request termsOf(long payer, Operation.Transfer request) {
@@ -150,6 +287,9 @@ final class DebtModel {
                 .orElseGet(() -> payByName(tab, request.amount(), false));
         if (code.isPresent()) {
             return first;
+        }
+        if (isInVersion4()) {
+            return once(payer, request.transfer(), request.madeSecond(), signed.isSearched(), false);
         }
         var terms = new Request(tab, request.amount());
         if (!signed.isSearched() && request.madeSecond() <= lastSecondOfVersion1) {
@@ -194,7 +334,7 @@ final class DebtModel {
                 ? only(runs.get(run).equals(batch.rows()) ? Verdict.ALREADY_PAID : Verdict.RUN_DIFFERS)
                 : done(() -> runs.put(run, batch.rows()))
                         .or(Verdict.INSUFFICIENT_FUNDS, batch.credits().orElseThrow() > balance(payer));
-        return answer.or(Verdict.OVER_BUDGET, settledRents(payer) + batch.rows().size() > MAX_SETTLED_RENTS);
+        return answer.or(Verdict.OVER_BUDGET, !isInVersion4() && settledRents(payer) + batch.rows().size() > MAX_SETTLED_RENTS);
     }
 
     ModelAnswer row(long payer, String run, Operation.Transfer row) {
@@ -202,9 +342,10 @@ final class DebtModel {
         ModelTab tab = tab(payer, row.recipient(), isBare ? run : row.reference());
         var terms = new Request(tab, row.amount());
         ModelAnswer answer = payByName(tab, row.amount(), isBare);
-        if (!isBare && isOrdinary(tab) && paidRequests.containsKey(terms)) {
+        if (!isBare && isOrdinary(tab) && (paidRequests.containsKey(terms) || hasPaidALink(terms))) {
             answer = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer));
         }
+        answer = answer.or(Verdict.CANNOT_TELL, isInVersion4() && !isBare && mayHaveForgotten(payer));
         return isBare
                 ? answer
                 : answer.then(() ->
@@ -212,6 +353,9 @@ final class DebtModel {
     }
 
     private boolean mayHaveForgotten(long payer) {
+        if (isInVersion4()) {
+            return mayHaveLostMarks.contains(payer);
+        }
         return Stream.concat(paidRequests.keySet().stream(), paidRows.keySet().stream())
                         .filter(request -> request.tab.debtor == payer)
                         .distinct()
@@ -241,7 +385,8 @@ final class DebtModel {
 
     private Optional<Verdict> refusalWithNothingOwed(ModelTab tab, boolean rentOnly) {
         if ((!rentOnly && tab.rent == null && tab.invoiceAndRefund().anyMatch(Debt::isSettled))
-                || tab.isSettled(ModelTab.lastOpenMonth(nowMillis))) {
+                || tab.isSettled(ModelTab.lastOpenMonth(nowMillis))
+ || (isInVersion4() && tab.hasSettledFrom(ModelTab.firstOpenMonth(nowMillis)))) {
             return Optional.of(Verdict.ALREADY_PAID);
         }
         if (tab.isSettled(ModelTab.firstOpenMonth(nowMillis))) {
@@ -275,6 +420,7 @@ final class DebtModel {
                 || tab.rent == null
                 || tab.rent.isHeld()
                 || month == null
+ || collect.month().orElseThrow() > ModelTab.lastOpenMonth(nowMillis)
                 || month.left() != collect.amount()
                 || month.left() > tab.rent.amount) {
             return REFUSED.or(Verdict.ALREADY_PAID, month != null && month.isSettled());
@@ -289,7 +435,7 @@ final class DebtModel {
     }
 
     private boolean hasTooManyRents(ModelTab tab) {
-        return !tab.months.isEmpty() && settledRents(tab.debtor) >= MAX_SETTLED_RENTS;
+        return !isInVersion4() && !tab.months.isEmpty() && settledRents(tab.debtor) >= MAX_SETTLED_RENTS;
     }
 
     private long settledRents(long payer) {
@@ -315,13 +461,13 @@ final class DebtModel {
         }
         return done(() -> {
             tab.rent = new Rent(mandate.key(), mandate.amount(), firstMonth);
-            tab.passTo(nowMillis, reverseOf(tab));
+            tab.passTo(nowMillis, reverseOf(tab), !isInVersion4());
         });
     }
 
     ModelAnswer cancel(long payer, String name) {
         return rentOf(payer, name)
-                .map(tab -> done(() -> tab.endRent(nowMillis)))
+                .map(tab -> done(() -> tab.endRent(ModelTab.firstOpenMonth(nowMillis) - (isInVersion4() ? 0 : 1))))
                 .orElse(CHANGES_NOTHING);
     }
 
@@ -329,7 +475,11 @@ final class DebtModel {
     void keepOnly(long account, List<PublicKey> keys, long sinceMillis) {
         rentsOf(account)
                 .filter(tab -> !tab.rent.isHeld() && !keys.contains(tab.rent.key))
-                .forEach(tab -> tab.rent.heldFrom = ModelTab.firstOpenMonth(sinceMillis));
+                .forEach(tab -> {
+                    long month = ModelTab.firstOpenMonth(sinceMillis);
+                    boolean isItsFirst = tab.rent.firstMonth >= month && !tab.isSettled(month - 1);
+                    tab.rent.heldFrom = isInVersion4() && !isItsFirst ? month + 1 : month;
+                });
     }
 
     /** @param secret that of the link, if it makes an invoice */
@@ -355,6 +505,7 @@ final class DebtModel {
             tab.invoice = new Debt(amount);
             tab.invoice.consent = Consent.OFFERED;
             tab.invoice.secret = secret;
+            tab.lastInvoice = tab.invoice;
         });
     }
 

@@ -23,7 +23,55 @@ class DebtModelTest {
     private final Set<String> seen = ConcurrentHashMap.newKeySet();
 
     @Test
-    void theLedgerAgreesWithTheModel() {
+    void version4AgreesWithTheModelAndNeverSaysThatItCannotTell() {
+        seeds().forEach(seed -> agreesIn(seed, () -> new DebtLife(seed, Version.FOURTH, seen::add)));
+
+        assertThat(seen)
+                .containsAll(Stream.of("Invoice", "Refund", "Month", "Request", "request", "link", "row", "collect")
+                        .map(deed -> deed + " DONE")
+                        .toList())
+                .contains(
+                        "Invoice PAID_MEANWHILE",
+                        "Month PAID_MEANWHILE",
+                        "Month ALREADY_PAID",
+                        "Request ALREADY_PAID",
+                        "Request REQUEST_TOO_OLD",
+                        "Request OVER_BUDGET",
+                        "months added up")
+                .noneMatch(what -> what.endsWith("CANNOT_TELL"));
+    }
+
+    @Test
+    void alsoAfterAnUpgradeFromEachOlderVersion() {
+        seeds().forEach(seed -> agreesIn(seed, () -> {
+            int founding = seed % 2 == 0 ? Version.THIRD : seed % 4 == 1 ? Version.SECOND : Version.FIRST;
+            DebtLife life = founding == Version.THIRD
+                    ? new DebtLife(seed, founding, _ -> {})
+                    : calmLife(seed, founding, founding == Version.FIRST ? (int) (seed % 5) * 5 : STEPS / 3, Set.of());
+            if (founding == Version.THIRD || seed % 3 == 0) {
+                if (founding != Version.THIRD) {
+ life.upgrade(Version.THIRD);
+}
+                IntStream.range(0, STEPS / 2).forEach(_ -> life.step());
+            }
+            life.upgrade(Version.FOURTH);
+            return life;
+        }));
+    }
+
+    @Test
+    void andInNarrowAndForgetfulTownsOfVersion4() {
+        seeds().forEach(seed -> {
+            var life = new DebtLife(seed, Version.FOURTH, seen::add);
+            Runnable step = seed % 2 == 0 ? life::narrowStep : life::forgetfulStep;
+            assertThatCode(() -> IntStream.range(0, STEPS).forEach(_ -> step.run()))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
+        });
+    }
+
+    @Test
+    void version3AgreesWithTheModel() {
         seeds().forEach(this::agreesIn);
 
         assertThat(seen)
@@ -144,9 +192,9 @@ class DebtModelTest {
     }
 
     @Test
-    @ExpectedToFail(value = "model-8: version 3 takes it a second time", withExceptions = AssertionError.class)
     void norIsARefundThatItDeleted() {
-        DebtLife life = upgraded(5_002_794, Version.SECOND, STEPS / 3, Set.of(DebtLists.FORGOTTEN_REFUND));
+        DebtLife life = calmLife(5_002_794, Version.SECOND, STEPS / 3, Set.of(DebtLists.FORGOTTEN_REFUND));
+        life.upgrade(Version.FOURTH);
         for (int step = 0; step < STEPS; step++) {
             disagreement(life::step).ifPresent(what -> assertThat(what).isEqualTo(DebtLists.FORGOTTEN_REFUND));
         }
@@ -180,19 +228,20 @@ class DebtModelTest {
 
     /** It has lived under version 2 for so many steps, or until just before that version's first wrong answer. */
     private static DebtLife upgraded(long seed, int foundingVersion, int steps) {
-        return upgraded(seed, foundingVersion, steps, Set.of());
+        DebtLife life = calmLife(seed, foundingVersion, steps, Set.of());
+        life.upgrade(Version.THIRD);
+        return life;
     }
 
-    private static DebtLife upgraded(long seed, int foundingVersion, int steps, Set<String> overlooked) {
+    private static DebtLife calmLife(long seed, int foundingVersion, int steps, Set<String> overlooked) {
         var life = new DebtLife(seed, foundingVersion, _ -> {});
         for (int step = 0; step < steps; step++) {
             if (disagreement(life::calmStep)
                     .filter(what -> !overlooked.contains(what))
                     .isPresent()) {
-                return upgraded(seed, foundingVersion, step, overlooked);
+                return calmLife(seed, foundingVersion, step, overlooked);
             }
         }
-        life.upgrade();
         return life;
     }
 

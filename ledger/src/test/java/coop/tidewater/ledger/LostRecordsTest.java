@@ -107,8 +107,8 @@ class LostRecordsTest extends TenantAndLandlord {
     void whereTheOldRefundCouldBeItsOwnTheLedgerSaysThatItCannotTell() {
         billAgainInVersion2(30);
 
-        assertThat(List.of(refund(20), refund(30))).containsOnly(CANNOT_TELL);
-        assertThat(perform(LANDLORD, new Operation.Transfer(TENANT, 30, "No. 7"))).isEqualTo(ALREADY_PAID);
+        assertThat(List.of(refund(20), refund(30), perform(LANDLORD, new Operation.Transfer(TENANT, 30, "No. 7"))))
+.containsOnly(CANNOT_TELL);
     }
 
     @Test
@@ -203,6 +203,7 @@ class LostRecordsTest extends TenantAndLandlord {
         foundIn(Version.SECOND);
         payRequestsWithoutRoom(40);
         upgrade();
+        passDays(1);
     }
 
     @Test

@@ -10,9 +10,9 @@ import java.util.Set;
  * @param effect what changes in the model if it is done
  */
 record ModelAnswer(Set<Verdict> allowed, Runnable effect) {
-    /** For any reason but that it is paid. */
+    /** For any reason but that it is paid, or that the ledger cannot tell. */
     static final ModelAnswer REFUSED =
-            new ModelAnswer(EnumSet.complementOf(EnumSet.of(Verdict.DONE, Verdict.ALREADY_PAID)), () -> {});
+            new ModelAnswer(EnumSet.complementOf(EnumSet.of(Verdict.DONE, Verdict.ALREADY_PAID, Verdict.CANNOT_TELL)), () -> {});
 
     /** It asks for what is so already. */
     static final ModelAnswer CHANGES_NOTHING = REFUSED.or(Verdict.DONE, true);
@@ -42,8 +42,12 @@ record ModelAnswer(Set<Verdict> allowed, Runnable effect) {
         });
     }
 
+    boolean isAnyRefusal() {
+        return allowed.containsAll(REFUSED.allowed);
+    }
+
     @Override
     public String toString() {
-        return allowed.containsAll(REFUSED.allowed) ? "a refusal" : allowed.toString();
+        return isAnyRefusal() ? "a refusal" : allowed.toString();
     }
 }

@@ -86,6 +86,9 @@ final class ModelTab {
     final long debtor;
     final long creditor;
     final String name;
+    private long lastOpenMonth = Long.MAX_VALUE;
+
+    /** One that has not begun is here only once a part of it is paid. */
     final TreeMap<Long, Debt> months = new TreeMap<>();
     // Each of these is null while there is none.
     Rent rent;
@@ -93,6 +96,8 @@ final class ModelTab {
     Debt refund;
     /** Even if it is forgotten. */
     Debt lastRefund;
+
+    Debt lastInvoice;
 
     private Debt invoiceInDoubt;
 
@@ -118,16 +123,17 @@ final class ModelTab {
     }
 
     /** @param reverse what the creditor owes the debtor under this name */
-    void passTo(long nowMillis, ModelTab reverse) {
+    void passTo(long nowMillis, ModelTab reverse, boolean forgets) {
+        lastOpenMonth = lastOpenMonth(nowMillis);
         if (rent != null) {
             for (long month = rent.firstMonth, last = lastOpenMonth(nowMillis); month <= last; month++) {
                 months.computeIfAbsent(month, _ -> new Debt(rent.amount));
             }
         }
-        if (invoice != null && invoice.isForgottenAt(nowMillis)) {
+        if (forgets && invoice != null && invoice.isForgottenAt(nowMillis)) {
             invoice = null;
         }
-        if (refund != null
+        if (forgets && refund != null
                 && refund.isForgottenAt(nowMillis)
                 && (reverse.invoice == null || reverse.invoice.isForgottenAt(nowMillis))) {
             refund = null;
@@ -138,6 +144,16 @@ final class ModelTab {
         invoiceInDoubt = lastRefund != null && lastRefund.isForgottenAt(nowMillis) ? reverse.invoice : null;
     }
 
+    /** Version 4 remembers what the trees still held. It doubts only the refunds that an older version may have dropped. */
+    void endVersion3(long nowMillis, ModelTab reverse, boolean wasVersion2Long) {
+        Debt billed = reverse.invoice;
+        boolean mayLackIt = billed != null
+                && billed.paid > 0
+                && (refund == null || refund.isForgottenAt(nowMillis))
+                && (wasVersion2Long || billed.isForgottenAt(nowMillis));
+        invoiceInDoubt = mayLackIt ? billed : invoiceInDoubt;
+    }
+
     /** Whether version 2 left a lapsed refund that may or may not be of that tab's invoice. */
     boolean hasRefundInDoubt(ModelTab reverse) {
         return invoiceInDoubt != null && invoiceInDoubt.equals(reverse.invoice);
@@ -145,7 +161,7 @@ final class ModelTab {
 
     /** What a payment under this name goes to, in order. */
     List<Debt> payable(boolean rentOnly) {
-        List<Debt> owedMonths = months.values().stream().filter(Debt::isOpen).toList();
+        List<Debt> owedMonths = months.headMap(lastOpenMonth, true).values().stream().filter(Debt::isOpen).toList();
         if (rentOnly || rent != null || !owedMonths.isEmpty()) {
             return owedMonths;
         }
@@ -163,6 +179,10 @@ final class ModelTab {
         return months.containsKey(month) && months.get(month).isSettled();
     }
 
+    boolean hasAMonthOwed() {
+        return months.values().stream().anyMatch(Debt::isOpen);
+    }
+
     boolean hasSettledFrom(long month) {
         return months.tailMap(month).values().stream().anyMatch(Debt::isSettled);
     }
@@ -171,8 +191,17 @@ final class ModelTab {
         return months.get(month).isFirm || hasSettledFrom(month);
     }
 
-    void endRent(long nowMillis) {
-        long firstUnowed = Math.min(rent.heldFrom, firstOpenMonth(nowMillis));
+    /** The month after the last that is settled, or the rent's first. */
+    long nextMonth() {
+        return months.tailMap(rent.firstMonth).keySet().stream()
+                .filter(this::isSettled)
+                .mapToLong(month -> month + 1)
+                .reduce(rent.firstMonth, Math::max);
+    }
+
+    /** @param runningMonth the last that stays owed in any case, unless the rent is held */
+    void endRent(long runningMonth) {
+        long firstUnowed = Math.min(rent.heldFrom, runningMonth + 1);
         months.tailMap(firstUnowed).keySet().removeIf(month -> !outlastsItsMandate(month));
         months.values().forEach(month -> month.isFirm = true);
         rent = null;

@@ -33,7 +33,10 @@ class RentsOfVersion1Test {
     private static final long MARCH = 2;
     private static final PublicKey KEY = Town.keyOf(TENANT).publicKey();
     private static final Mandate.Monthly RENT = new Mandate.Monthly(KEY, "Rent", LANDLORD, 40, 0);
-    private static final Mandate.Monthly TWIN = new Mandate.Monthly(KEY, "rent", LANDLORD, 10, 0);
+    private static final Mandate.Monthly SPELT_ALIKE = new Mandate.Monthly(KEY, "rent", LANDLORD, 10, 0);
+
+    /** As the upgrade renames it. */
+    private static final Mandate.Monthly TWIN = new Mandate.Monthly(KEY, "rent (10)", LANDLORD, 10, 0);
 
     private Town town;
     private Ledger ledger;
@@ -68,13 +71,13 @@ class RentsOfVersion1Test {
         cancel(TWIN);
         cancel(RENT);
 
-        assertThat(arrears()).isEqualTo(50);
+        assertThat(arrears()).as("March, and the running month").isEqualTo(100);
     }
 
     @Test
     void theArrearsOfOneDoNotSettleTheOther() {
         moveWithTwins();
-        perform(TENANT, new Operation.Transfer(LANDLORD, 4, "rent"));
+        perform(TENANT, new Operation.Transfer(LANDLORD, 4, TWIN.name()));
         cancel(TWIN);
 
         assertThat(List.of(collect(RENT), perform(TENANT, new Operation.Transfer(LANDLORD, 6, "rent (10)"))))
@@ -108,7 +111,41 @@ class RentsOfVersion1Test {
                     .contains(Verdict.DONE);
         }
 
+        assertThat(arrears()).isEqualTo(100);
+    }
+
+    @Test
+    void whatVersion3WroteDownOfEitherGoesWithIt() {
+        moveTo(Version.THIRD, tenant -> withRents(tenant, RENT, SPELT_ALIKE));
+        perform(TENANT, new Operation.Transfer(LANDLORD, 4, "rent"));
+        town.upgrade(ledger);
+
+        assertThat(List.of(collect(RENT), perform(TENANT, new Operation.Transfer(LANDLORD, 6, TWIN.name()))))
+                .containsOnly(Verdict.DONE);
+        assertThat(collect(TWIN)).isEqualTo(Verdict.NOT_DUE);
+    }
+
+    @Test
+    void andSoDoTheMonthsThatItNotedWhenBothWereHeld() {
+        moveTo(Version.THIRD, tenant -> withRents(tenant, RENT, SPELT_ALIKE));
+        SigningKey fresh = Town.key("fresh");
+        perform(TENANT, new Operation.AddKey(NewKey.forRotation(fresh, TENANT)));
+        passDays(31);
+        perform(TENANT, new Operation.Vote(TENANT, new Motion.Revoke(KEY)));
+        town.upgrade(ledger);
+        for (Mandate.Monthly rent : List.of(RENT, TWIN)) {
+            town.attempt(ledger, TENANT, fresh, new Operation.Vote(TENANT, new Motion.Cancel(rent.name())));
+        }
+
         assertThat(arrears()).isEqualTo(50);
+    }
+
+    @Test
+    void twoSpellingsWithOneAmountAreOneRent() {
+        move(tenant -> withRents(tenant, RENT, new Mandate.Monthly(KEY, "RENT", LANDLORD, 40, 0)));
+
+        assertThat(ledger.account(TENANT).orElseThrow().accessAt(0).mandates()).hasSize(1);
+        assertThat(List.of(collect(RENT), collect(RENT))).containsExactly(Verdict.DONE, Verdict.NOT_DUE);
     }
 
     @Test
@@ -143,8 +180,12 @@ class RentsOfVersion1Test {
     }
 
     private void moveWithTwins() {
-        move(tenant -> tenant.withAccess(new Access(
-                List.of(KEY), Board.NONE, List.of(), Optional.empty(), Optional.empty(), List.of(RENT, TWIN))));
+        move(tenant -> withRents(tenant, RENT, SPELT_ALIKE));
+    }
+
+    private static Account withRents(Account tenant, Mandate... rents) {
+        return tenant.withAccess(
+                new Access(List.of(KEY), Board.NONE, List.of(), Optional.empty(), Optional.empty(), List.of(rents)));
     }
 
     private void moveWithAnEndedRent() {
@@ -152,11 +193,14 @@ class RentsOfVersion1Test {
     }
 
     private void move(UnaryOperator<Account> past) {
+        moveTo(Version.newest(), past);
+    }
+
+    private void moveTo(int version, UnaryOperator<Account> past) {
         town = Town.inVersion(Version.FIRST, (number, member) -> number == TENANT ? past.apply(member) : member);
         ledger = town.open();
         passDays(70);
-        town.vote(ledger, new Change.Upgrade(Version.SECOND, 0));
-        town.upgrade(ledger);
+        List.of(Version.SECOND, version).forEach(next -> town.vote(ledger, new Change.Upgrade(next, 0)));
         passDays(1);
         perform(LANDLORD, new Operation.Transfer(1, 1));
     }

@@ -56,8 +56,7 @@ public final class DebtsOfVersion3 {
             Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
                     .flatMap(sort -> all(trees.of(sort, number)).stream())
                     .filter(claim -> claim.getKey().slot() == ClaimKey.INVOICE
-                            && claim.getKey().party() != ClaimKey.ANYBODY
-                            && claim.getValue().paid() > 0)
+                            && claim.getKey().party() != ClaimKey.ANYBODY)
                     .forEach(invoice -> checkRefund(number, invoice.getKey(), invoice.getValue()));
         }
     }
@@ -127,10 +126,10 @@ public final class DebtsOfVersion3 {
         if (refund != null && !refund.hasLapsedAt(lastMillisOfVersion2)) {
             return;
         }
-        if (refund == null || canBeRefundOf(invoice, refund)) {
-            trees.of(Sorts.DOUBTFUL_REFUNDS, seller).put(key, true);
-        } else {
+        if (refund != null && !canBeRefundOf(invoice, refund)) {
             claims.remove(key.party(), refundKey);
+        } else if (invoice.paid() > 0) {
+            trees.of(Sorts.DOUBTFUL_REFUNDS, seller).put(key, true);
         }
     }
 

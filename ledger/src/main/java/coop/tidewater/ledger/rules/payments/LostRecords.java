@@ -96,7 +96,12 @@ public record LostRecords(Records records, Trees trees, VersionEnds ends, long t
     /** Whether the record of the invoice's refund can be missing, or be that of an earlier invoice with its name. */
     boolean mayHaveRefunded(long seller, ClaimKey key, Claim invoice, Optional<Claim> refund) {
         return (refund.isEmpty() && invoice.hasLapsedAt(ends.lastMillis()))
-                || trees.of(Sorts.DOUBTFUL_REFUNDS, seller).get(key).isPresent();
+                || doubtsRefundOf(seller, key);
+    }
+
+    boolean doubtsRefundOf(long seller, ClaimKey invoice) {
+        return ends.secondMillis() >= 0
+                && trees.of(Sorts.DOUBTFUL_REFUNDS, seller).get(invoice).isPresent();
     }
 
     void endDoubtAboutRefundOf(long seller, ClaimKey invoice) {

@@ -200,6 +200,9 @@ final class PaymentsByName {
             return Verdict.NO_SUCH_CLAIM;
         }
         ClaimKey named = ClaimKey.of(payer, name, 0);
+        if (lost.doubtsRefundOf(payer, named.withParty(creditor))) {
+            return Verdict.CANNOT_TELL;
+        }
         boolean wasPaid = Stream.of(named.withSlot(ClaimKey.INVOICE), named.withSlot(ClaimKey.REFUND))
                 .anyMatch(key -> paid.containsKey(new Place(creditor, key))
                         || claims.find(creditor, key)
