@@ -39,6 +39,9 @@ export function* unauthorised(order) {
     }
 
     if ((['transfer', 'sealedTransfer', 'payRequest'].includes(kind) || operation.fee) && own.isTreasury) yield { position, why: 'a treasury has paid without a mandate' };
+    if (kind === 'payDebt' && (operation.payer === signer ? own.isTreasury : !of(operation.payer).trustees.has(signer) && !of(operation.payer).grants.some(({ bookkeeper }) => bookkeeper === signer))) {
+      yield { position, why: 'a debt was paid by somebody who may not spend for its payer' };
+    }
     if (kind === 'payBatch' && own.isTreasury && backers(own.grants.filter(({ root, name }) => root === operation.root && folded(name) === folded(operation.name))) < LEAST_QUORUM) {
       yield { position, why: 'fewer than two officers approved the run' };
     }

@@ -45,6 +45,7 @@ function creditOf({ signer, operation }, created) {
   if (operation.fee) return { payer: signer, ...operation.fee, reference: '' };
   if (kind === 'sealedTransfer') return { payer: signer, recipient, amount, reference: created > 0 ? `sealed:${created - 1}:${operation.commitment}` : '' };
   if (kind === 'payFrom') return { payer, recipient, amount, reference };
+  if (kind === 'payDebt') return { payer, recipient: operation.debt.creditor, amount, reference: operation.debt.name };
   if (kind === 'collect') return { payer, recipient, amount, reference: name };
   return kind === 'enact' && change.kind === 'issue' && { recipient: change.recipient, amount: change.amount, reference: '' };
 }

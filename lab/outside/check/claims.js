@@ -1,8 +1,8 @@
-// Invoices, months of rent and refunds, as docs/MEMBERS.md and docs/PROTOCOL.md, "Claims", give them. No record lasts 400 days, or has a rent with a long name.
+// Invoices, months of rent and refunds, as docs/MEMBERS.md and docs/PROTOCOL.md, "Debts", give them. No record lasts 400 days, or has a rent with a long name.
 import { fromHex, sha256, text } from '../protocol/encoding.js';
 import { folded, openMonths } from './names.js';
 
-export const CLAIM_VERDICTS = { 100: 'no such claim', 101: 'claim exists', 102: 'beyond claim', 103: 'too many claims', 106: 'unseen name', 107: 'cannot tell' };
+export const CLAIM_VERDICTS = { 100: 'no such claim', 101: 'claim exists', 102: 'beyond claim', 103: 'too many claims', 106: 'unseen name', 107: 'cannot tell', 108: 'paid meanwhile' };
 const [INVOICE, REFUND, FIRST_MONTH] = [0, 1, 2];
 const [OFFERED, ACCEPTED, DECLINED] = [0, 1, 2];
 const DAY_MILLIS = 86_400_000;
@@ -18,11 +18,11 @@ export class Claims {
   #written = new Map();
   #mandateOf;
   #settleMonth;
-  #settle;
+  #changed;
 
-  /** The first gives the monthly payment of a debtor, a creditor and a name. The second is told of each month that is paid or forgiven, and the third of any claim that ends. */
-  constructor(mandateOf, settleMonth, settle) {
-    [this.#mandateOf, this.#settleMonth, this.#settle] = [mandateOf, settleMonth, settle];
+  /** The first gives the monthly payment of a debtor, a creditor and a name. The second is told of each month that is paid or forgiven, and the third of any claim that changes. */
+  constructor(mandateOf, settleMonth, changed) {
+    [this.#mandateOf, this.#settleMonth, this.#changed] = [mandateOf, settleMonth, changed];
   }
 
   /** As one of an account's lists must have them. */
@@ -44,24 +44,38 @@ export class Claims {
   }
 
   month(named, month, time) {
-    return this.open(named, time).find(({ slot }) => slot === FIRST_MONTH + month);
+    return month <= openMonths(time).at(-1) ? this.open(named, time).find(({ slot }) => slot === FIRST_MONTH + month) : undefined;
+  }
+
+  /** The same for a payment that names an invoice, a refund or a month, and what is paid of it. */
+  paymentOf({ payer, debt, paid, amount }, time, isSettled) {
+    const named = { creditor: debt.creditor, debtor: debt.debtor ?? payer, name: debt.name };
+    const mandate = debt.kind === 'month' ? this.#mandateOf(named) : undefined;
+    const slot = { invoice: INVOICE, refund: REFUND, month: FIRST_MONTH + debt.month }[debt.kind];
+    const mayPay = (claim) => debt.kind !== 'invoice' || (claim.consent !== DECLINED && (claim.secret === debt.secret || (debt.secret === 0 && debt.debtor === payer)));
+    const found = [this.#slots(named).get(slot) ?? (mandate && this.#monthsOf(payer, mandate, debt.month).find((month) => month.slot === slot))].filter((claim) => claim && mayPay(claim));
+    const { isUnclaimed, objections, effect } = this.#paying(found.filter(isOpen), amount, found.some((claim) => !isOpen(claim)) || (debt.kind === 'month' && isSettled(debt.month)));
+    const isOutOfTurn = mandate && debt.month > Math.max(mandate.nextMonth, openMonths(time).at(-1) + 1);
+    return {
+      paidSoFar: found[0]?.paid,
+      objections: { ...objections, 'paid meanwhile': found.some((claim) => isOpen(claim) && claim.paid !== paid), 'no such claim': isUnclaimed && !mandate, 'not due': (isUnclaimed && mandate) || isOutOfTurn },
+      effect,
+    };
   }
 
   /** What stands against a payment under that name, and what it does to the claims. */
-  payment(named, amount, time, isSettled) {
+  payment(named, amount, time, isPaidUp) {
     const [owed, hasMandate] = [this.#payable(named, time), this.#mandateOf(named) !== undefined];
-    const [months, isIdle] = [openMonths(time), owed.length === 0];
-    const isPaid = isIdle && (isSettled(months.at(-1)) || (!hasMandate && [...this.#slots(named).values()].some(({ consent }) => consent !== DECLINED)));
-    const isInDoubt = isIdle && !isPaid && months.some(isSettled);
+    const isPaid = owed.length === 0 && (isPaidUp || (!hasMandate && [...this.#slots(named).values()].some((claim) => claim.slot < FIRST_MONTH && claim.consent !== DECLINED)));
     const { isUnclaimed, objections, effect } = this.#paying(owed, amount, isPaid);
-    return { isUnclaimed: isUnclaimed && !hasMandate && !isInDoubt, objections: { ...objections, 'cannot tell': isInDoubt, 'not due': isUnclaimed && hasMandate && !isInDoubt }, effect };
+    return { isUnclaimed: isUnclaimed && !hasMandate, objections: { ...objections, 'not due': isUnclaimed && hasMandate }, effect };
   }
 
   /** Whether the two have a claim that a sealed transfer with those marks does not rule out. */
   hasBesides(creditor, debtor, marks) {
     const all = [...this.#written.values()].flatMap((slots) => [...slots.values()]).filter((claim) => claim.creditor === creditor && claim.debtor === debtor);
     const open = all.filter(isOpen).length;
-    return Math.max(open, all.length - open) > 64 || all.some(({ name, consent }) => consent !== DECLINED && !marks.includes(markOfName(name)));
+    return open > 64 || all.length - open > 256 || all.some(({ name, consent }) => consent !== DECLINED && !marks.includes(markOfName(name)));
   }
 
   left(named, time) {
@@ -69,7 +83,7 @@ export class Claims {
   }
 
   #payable(named, time) {
-    const open = this.open(named, time);
+    const open = this.open(named, time).filter(({ slot }) => slot <= FIRST_MONTH + openMonths(time).at(-1));
     const [months, accepted] = [open.filter(({ slot }) => slot >= FIRST_MONTH), open.filter(({ consent }) => consent === ACCEPTED)];
     if (this.#mandateOf(named) !== undefined || months.length > 0) return months;
     return accepted.length > 0 ? accepted : open;
@@ -123,7 +137,7 @@ export class Claims {
 
   write(claim) {
     this.#slots(claim).set(claim.slot, claim);
-    if (!isOpen(claim)) this.#settle(claim);
+    this.#changed({ ...claim, isOpen: isOpen(claim) });
     if (claim.slot < FIRST_MONTH || isOpen(claim)) return;
     const mandate = this.#mandateOf(claim);
     // The recorder holds no mandate over the turn of a month.

@@ -31,6 +31,12 @@ export function* repeats(order) {
     if (kind === 'payRequest' && !codeIn(operation.made)) deeds.push(`request "${folded(reference) || ` ${operation.made}`}" from ${signer} to ${recipient} for ${amount}`);
     // A refund that is raised can have as much left as it had before.
     if (kind === 'payFrom') deeds.push(`request "${folded(reference)}" from ${operation.payer} to ${recipient} for ${amount}${operation.left ? ` of ${operation.left} left of ${refunds.get([operation.payer, recipient, folded(reference)].join()) ?? 'all'}` : ''}`);
+    if (kind === 'payDebt') {
+      const { payer, paid, debt: { kind: what, creditor, debtor = payer, name, month, made } } = operation;
+      deeds.push(`${what} "${folded(name)}" of ${debtor} to ${creditor} ${what === 'request' ? `for ${amount}, made at ${made}` : `${month ?? ''} with ${paid} paid`}`);
+      const mandate = mandates.get(`${payer} ${folded(name)}`);
+      if (what === 'month' && paid + amount === mandate?.amount && mandate.recipient === creditor) deeds.push(rent(payer, mandate, month));
+    }
     if (kind === 'collect') deeds.push(rent(operation.payer, operation, operation.month ?? monthOf(block.time)));
     if (['enrol', 'offerWithBalance', 'appointSteward'].includes(kind)) deeds.push(`account of key ${operation.key} in co-op ${coops.get(signer) ?? signer}`);
     for (const deed of deeds) {
@@ -44,11 +50,12 @@ export function* repeats(order) {
 export function* overpayments(order) {
   const left = new Map();
   for (const { action: { signer, operation }, position, payments } of order.filter(({ verdict }) => verdict === DONE)) {
-    const { kind, account, change, payer = signer, made } = operation;
+    const { kind, account, change, payer = signer, made, debt } = operation;
     if (change?.deed === 'bill') left.set([account, change.party, folded(change.name)].join(), change.amount);
     const paid = kind === 'payBatch' ? operation.rows.filter((_, row) => payments[row].verdict === DONE) : [operation];
-    for (const { recipient, reference, amount } of paid.filter(({ reference }) => reference)) {
-      const invoice = [recipient, codeIn(made) ? codeIn(made).debtor : payer, folded(reference)].join();
+    const named = kind === 'payDebt' && ['invoice', 'request'].includes(debt.kind) ? [{ recipient: debt.creditor, reference: debt.name, amount: operation.amount }] : [];
+    for (const { recipient, reference, amount } of [...paid, ...named].filter(({ reference }) => reference)) {
+      const invoice = [recipient, codeIn(made) ? codeIn(made).debtor : (debt?.debtor ?? payer), folded(reference)].join();
       if (left.has(invoice) && left.set(invoice, left.get(invoice) - amount).get(invoice) < 0) yield { invoice, position };
     }
   }

@@ -1,11 +1,12 @@
 // The checker's own test: breaches that are planted, one at a time, in a true record. Each names the check that must find it.
-import { batchesOf, keyPair, motions, operations, signAction } from '../protocol/actions.js';
+import { batchesOf, debts, keyPair, motions, operations, signAction } from '../protocol/actions.js';
 import { checks } from './checks.js';
 import { History } from './history.js';
 import { openMonths } from './names.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
+const PAID_MEANWHILE = 108;
 const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
 const UNSEEN_NAME = 106;
 const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT] = [83, 84, 85, 86, 87, 88, 89, 90, 91];
@@ -177,6 +178,7 @@ const plants = {
     'an invoice is both accepted and declined': (record) => record.overrule('changeClaim', NO_SUCH_CLAIM),
     'an invoice is made twice': (record) => record.overrule('changeClaim', CLAIM_EXISTS),
     'a claim is paid beyond its amount': (record) => record.overrule('payRequest', BEYOND_CLAIM),
+    'a part is paid from a stale dialog': (record) => record.overrule('payDebt', PAID_MEANWHILE),
     'a member is flooded with invoices': (record) => record.overrule('changeClaim', TOO_MANY_CLAIMS),
     'a payment is refused for a claim that it does not name': (record) => record.rewritePayment({ verdict: BEYOND_CLAIM }),
     'a member leaves a debt behind': (record) => record.overrule('depart', IN_DEBT),
@@ -216,6 +218,7 @@ const plants = {
   },
   'P3 what has a name is done once': {
     'a request is paid twice': (record) => record.act((payer) => ['Bill 1', 'bill1'].map((reference, made) => [payer, operations.payRequest(0, 1, reference, made)])),
+    'a link is paid twice': (record) => record.act((payer) => ['Eggs', 'eggs'].map((name) => [payer, operations.payDebt(payer, debts.request(0, name, 1, 1), 0, 1)])),
     'rent is paid by hand and collected': (record) => payRent(record, (byHand, collected) => [byHand, collected]),
     'rent is collected and paid by hand': (record) => payRent(record, (byHand, collected) => [collected, byHand]),
     'rent is set up again and taken twice': (record) =>

@@ -59,6 +59,10 @@ const mandate = (r) =>
   });
 
 export const DEEDS = ['bill', 'accept', 'decline', 'forgive', 'refund'];
+const debt = (r, kind = ['invoice', 'refund', 'month', 'request'][r.octet()]) => ({
+  kind, creditor: r.varint(), name: r.text(),
+  ...(kind === 'invoice' && { debtor: r.varint() - 1, secret: r.varint() }), ...(kind === 'month' && { month: r.varint() }), ...(kind === 'request' && { amount: r.varint(), made: r.varint() }),
+});
 const claimChange = (r) => ({ deed: DEEDS[r.octet()], party: r.varint() - 1, name: r.text(), slot: r.varint(), amount: r.varint(), dueDay: r.varint() });
 
 const bylaws = (r) => ({ space: r.varint(), roll: r.varint(), quorum: r.varint(), seconds: r.varint() });
@@ -90,6 +94,7 @@ const motion = (r) =>
     9: () => ({ kind: 'claim', change: claimChange(r) }),
     10: () => ({ kind: 'bylaws', bylaws: r.optional(bylaws) }),
     11: () => ({ kind: 'lapse', steward: r.varint() }),
+    12: () => ({ kind: 'payDebt', debt: debt(r), paid: r.varint(), amount: r.varint() }),
   });
 
 const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.hex() });
@@ -147,6 +152,7 @@ const operation = (r) =>
     82: () => ({ kind: 'post', purpose: r.octet(), turn: r.varint(), space: r.varint(), textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
     100: () => ({ kind: 'changeClaim', account: r.varint(), change: claimChange(r) }),
+    102: () => ({ kind: 'payDebt', payer: r.varint(), debt: debt(r), paid: r.varint(), amount: r.varint(), isSearched: r.flag() }),
     101: () => ({ kind: 'depart', account: r.varint(), coop: r.varint() - 1 }),
     120: () => ({ kind: 'drawRoll', space: r.varint(), roll: r.optional(number), accounts: r.list(number), isLast: r.flag() }),
     121: () => ({ kind: 'openPoll', space: r.varint(), roll: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint() }),

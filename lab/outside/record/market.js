@@ -1,11 +1,12 @@
 // A seller and two customers, who bill, pay, collect, forgive and refund all at once, so the order decides.
 import { markOfName } from '../check/claims.js';
 import { monthOf } from '../check/names.js';
-import { batchesOf, motions, operations } from '../protocol/actions.js';
+import { batchesOf, debts, motions, operations } from '../protocol/actions.js';
 
-const ROUNDS = 5;
-const [PRICE, RENT, CREDITS] = [6, 8, 22];
+const ROUNDS = 6;
+const [PRICE, RENT, CREDITS] = [6, 8, 34];
 const MAX_OFFERS = 64;
+const FIRST_VERSION_WITH_DEBTS = 4;
 const ANYBODY = -1;
 
 export class Market {
@@ -29,7 +30,7 @@ export class Market {
     const month = monthOf(Date.now());
     await race([
       ...[buyer, friend].map(({ account }) => [this.#bank, operations.transfer(account, CREDITS)]),
-      ...['No. 1', 'no.1', 'No. 2', 'No. 3'].map((name) => selling('bill', name, PRICE)), selling('bill', 'Open', PRICE, 0, ANYBODY),
+      ...['No. 1', 'no.1', 'No. 2', 'No. 3', 'No. 4'].map((name) => selling('bill', name, PRICE)), selling('bill', 'Open', PRICE, 0, ANYBODY),
       [buyer, operations.vote(buyer.account, motions.grantMonthly(buyer.keys.key, 'Stall', seller.account, RENT, month))],
     ]);
     const { claims } = await this.#courier.read('claims', seller.account);
@@ -37,9 +38,15 @@ export class Market {
     const paying = (member, amount, name, debtor = buyer.account, secret = secretOf(name)) => [member, operations.payRequest(seller.account, amount, name, 2 ** 52 + secret * 2 ** 32 + debtor + 1)];
     const sealing = (...names) => [buyer, operations.sealedTransfer(seller.account, 1, Buffer.alloc(234), names.map(markOfName))];
     const collecting = (amount) => [seller, operations.collectMonth(buyer.account, 'stall', seller.account, amount, month)];
+    const naming = (member, debt, paid, amount) => [member, operations.payDebt(member.account, debt, paid, amount)];
+    const [invoice, rentOf] = [debts.invoice(seller.account, 'No. 4', buyer.account, secretOf('No. 4')), (later) => debts.month(seller.account, 'Stall', month + later)];
+    const made = Math.floor(Date.now() / 1_000);
+    const link = (earlier) => naming(buyer, debts.request(seller.account, 'Eggs', 1, made - earlier), 0, 1);
+    const ifNew = (deeds) => (this.#courier.client.trust.rosters.at(-1).version < FIRST_VERSION_WITH_DEBTS ? [] : deeds);
     await race([
+      ...ifNew([naming(buyer, invoice, 0, 2), naming(friend, invoice, 0, 2), link(0), link(0), link(1)]),
       paying(buyer, 4, 'No. 2'), paying(friend, 4, 'No. 2'), paying(friend, 1, 'No. 2', buyer.account, 0), answering('accept', 'No. 3'), answering('decline', 'No. 3'),
-      sealing('No. 1', 'No. 2', 'No. 3'), sealing('Stall', 'No. 1', 'No. 3'),
+      sealing('No. 1', 'No. 2', 'No. 3', 'No. 4'), sealing('Stall', 'No. 1', 'No. 3', 'No. 4'),
       ...(this.#hasFlooded ? [] : Array.from({ length: MAX_OFFERS + 1 }, (_, count) => selling('bill', `Junk ${count}`, 1, 0, friend.account))),
     ]);
     this.#hasFlooded = true;
@@ -53,11 +60,18 @@ export class Market {
       conceding('forgive', 'No. 1', 2), conceding('forgive', 'Stall', RENT / 2, month + 2), conceding('refund', 'No. 2', 3), conceding('refund', 'No. 2', 5),
       isTreasury ? [buyer, friend].map((officer) => [officer, operations.payFrom(seller.account, buyer.account, 2, 'No. 2')]) : [[seller, operations.transfer(buyer.account, 2, 'No. 2')]],
       ...(isTreasury ? [3, 2, 5] : []).map((left) => [buyer, friend].map((officer) => [officer, operations.payFrom(seller.account, buyer.account, 1, 'No. 2', left)])),
+      ...ifNew([
+        [naming(buyer, invoice, 2, 2), naming(friend, invoice, 2, 4), [buyer, operations.transfer(seller.account, 1, 'No. 4')]],
+        [naming(buyer, rentOf(0), 0, RENT / 2), naming(buyer, rentOf(0), 0, RENT / 2), collecting(RENT)],
+        [naming(buyer, rentOf(1), 0, RENT), naming(buyer, rentOf(1), 0, RENT), naming(buyer, rentOf(2), 0, 1)],
+        [link(2), [buyer, operations.payRequest(seller.account, 1, 'Eggs', made)], [buyer, batchesOf('eggs and more', [[seller.account, 1, 'Eggs']])[0]]],
+        (isTreasury ? members : [seller]).map((member) => [member, operations.payDebt(seller.account, debts.refund(buyer.account, 'No. 2'), 0, 1)]),
+      ]),
     ];
     for (let round = 0; round < ROUNDS; round++) {
       await race([0, 1, 2].flatMap(() => this.#random.pick(deeds)));
       await Promise.all([['claims', seller], ['acceptedTenants', seller], ['debts', buyer], ['offers', buyer], ['debts', seller], ['accounts', buyer]].map(([list, { account }]) => this.#courier.read(list, account)));
     }
-    await race([sealing('No. 1', 'No. 2'), sealing('Stall', 'No. 1', 'No. 2', 'No. 3')]);
+    await race([sealing('No. 1', 'No. 2'), sealing('Stall', 'No. 1', 'No. 2', 'No. 3', 'No. 4')]);
   }
 }

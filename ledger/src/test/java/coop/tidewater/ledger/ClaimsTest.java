@@ -1,7 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.quotas.Prices;
-
 import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
 import static coop.tidewater.protocol.action.Verdict.APPROVED;
 import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
@@ -13,6 +11,7 @@ import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -140,8 +139,8 @@ class ClaimsTest {
         assertThat(List.of(asDebtor(50, "Rent"), asDebtor(50, "Rent"), grant(30, FEBRUARY)))
                 .containsExactly(DONE, ALREADY_PAID, NOT_DUE);
         assertThat(account(DEBTOR).usage().of(Quota.MEMORY))
-.as("the records of two settled months")
-.isEqualTo(2 * Prices.of(Claim.ofRent("Rent", 200, 0).withPayment(200)));
+                .as("the records of two settled months")
+                .isEqualTo(2 * Prices.of(Claim.ofRent("Rent", 200, 0).withPayment(200)));
     }
 
     @Test

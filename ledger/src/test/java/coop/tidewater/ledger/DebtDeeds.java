@@ -1,9 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.claim.Debt.Request;
-import coop.tidewater.protocol.claim.Debt.Month;
-import coop.tidewater.protocol.claim.Debt.Refund;
-import coop.tidewater.protocol.claim.Debt.Invoice;
 import coop.tidewater.ledger.ModelTab.Debt;
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.Version;
@@ -19,6 +15,10 @@ import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt.Invoice;
+import coop.tidewater.protocol.claim.Debt.Month;
+import coop.tidewater.protocol.claim.Debt.Refund;
+import coop.tidewater.protocol.claim.Debt.Request;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.state.Post;

@@ -190,7 +190,7 @@ final class DebtJudge {
         boolean anyRefusalWillDo =
                 ledger.roster().version() < Version.THIRD && !answer.allowed().contains(Verdict.DONE);
         if (!answer.or(Verdict.OVER_BUDGET, areQuotasFull)
- .or(Verdict.CANNOT_TELL, !model.isInVersion4() && answer.isAnyRefusal())
+                .or(Verdict.CANNOT_TELL, !model.isInVersion4() && answer.isAnyRefusal())
                 .or(verdict, anyRefusalWillDo && verdict != Verdict.DONE)
                 .allowed()
                 .contains(verdict)) {

@@ -1,10 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.tree.Sorts;
-
 import static coop.tidewater.ledger.DebtDeeds.BOOKKEEPER;
 import static coop.tidewater.ledger.DebtDeeds.EMPLOYER;
 import static coop.tidewater.ledger.DebtDeeds.PEOPLE;
@@ -23,8 +18,12 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.tree.Sorts;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -1,11 +1,5 @@
 package coop.tidewater.ledger;
 
-import java.time.Duration;
-
-import java.util.function.BiPredicate;
-import coop.tidewater.protocol.claim.Debt.Month;
-import coop.tidewater.protocol.claim.Debt.Refund;
-import coop.tidewater.protocol.claim.Debt.Invoice;
 import static coop.tidewater.ledger.ModelAnswer.CHANGES_NOTHING;
 import static coop.tidewater.ledger.ModelAnswer.REFUSED;
 import static coop.tidewater.ledger.ModelAnswer.done;
@@ -21,7 +15,11 @@ import coop.tidewater.protocol.claim.Claim.Consent;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt.Invoice;
+import coop.tidewater.protocol.claim.Debt.Month;
+import coop.tidewater.protocol.claim.Debt.Refund;
 import coop.tidewater.protocol.crypto.PublicKey;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -129,7 +128,8 @@ final class DebtModel {
         tabs().map(tab -> tab.debtor).filter(this::mayHaveForgotten).forEach(mayHaveLostMarks::add);
         datedFromSecond = second;
         tabs().forEach(tab -> {
-            tab.invoice = tab.invoice == null && isStillHeld.test(tab, ClaimKey.INVOICE) ? tab.lastInvoice : tab.invoice;
+            tab.invoice =
+                    tab.invoice == null && isStillHeld.test(tab, ClaimKey.INVOICE) ? tab.lastInvoice : tab.invoice;
             tab.refund = tab.refund == null && isStillHeld.test(tab, ClaimKey.REFUND) ? tab.lastRefund : tab.refund;
         });
         tabs().toList().forEach(tab -> tab.endVersion3(nowMillis, reverseOf(tab), wasVersion2Long));
@@ -146,7 +146,9 @@ final class DebtModel {
                         && (found.secret == invoice.secret() || (invoice.secret() == 0 && invoice.debtor() == payer));
                 yield payPart(asked, mayPay ? found : null);
             }
-            case Refund _ -> payPart(asked, tab.refund).or(Verdict.NO_SUCH_CLAIM, hasRefundInDoubt(tab) && tab.refund != null && !tab.refund.isOpen());
+            case Refund _ ->
+                payPart(asked, tab.refund)
+                        .or(Verdict.NO_SUCH_CLAIM, hasRefundInDoubt(tab) && tab.refund != null && !tab.refund.isOpen());
             case Month month -> payMonth(asked, tab, month.month());
             case coop.tidewater.protocol.claim.Debt.Request link ->
                 once(payer, link.transfer(), link.madeSecond(), asked.searched(), isDated(link.madeSecond()));
@@ -164,7 +166,8 @@ final class DebtModel {
     }
 
     private ModelAnswer payMonth(Operation.PayDebt asked, ModelTab tab, long month) {
-        boolean isComing = tab.rent != null && month >= tab.rent.firstMonth && month > ModelTab.lastOpenMonth(nowMillis);
+        boolean isComing =
+                tab.rent != null && month >= tab.rent.firstMonth && month > ModelTab.lastOpenMonth(nowMillis);
         Debt debt = tab.months.getOrDefault(month, isComing ? new Debt(tab.rent.amount) : null);
         ModelAnswer notOwed = only(tab.rent == null ? Verdict.NO_SUCH_CLAIM : Verdict.NOT_DUE);
         if (debt == null) {
@@ -201,10 +204,12 @@ final class DebtModel {
                         ? timesOf(terms).anyMatch(time -> time >= made)
                         : timesOf(terms).findAny().isPresent() || hasPaidALink(terms));
         boolean isNamedLikeARun = !isALink && runs.containsKey(new Run(payer, terms.tab.name));
-        boolean isInDoubt = !isSearched && ((!isALink && mayHaveLostMarks.contains(payer)) || made <= lastSecondOfVersion1);
+        boolean isInDoubt =
+                !isSearched && ((!isALink && mayHaveLostMarks.contains(payer)) || made <= lastSecondOfVersion1);
         ModelAnswer answer;
         if (isPaid) {
-            answer = only(Verdict.ALREADY_PAID).or(Verdict.CLAIM_EXISTS, !terms.tab.payable(false).isEmpty());
+            answer = only(Verdict.ALREADY_PAID)
+                    .or(Verdict.CLAIM_EXISTS, !terms.tab.payable(false).isEmpty());
         } else if (hasLapsed(made) || isNamedLikeARun) {
             answer = only(Verdict.REQUEST_TOO_OLD);
         } else if (!isSearched && made <= lastSecondOfVersion1 && paidInVersion1.contains(terms)) {
@@ -234,15 +239,17 @@ final class DebtModel {
                         tab -> tab.payable(true).size() + tab.invoiceAndRefund().count())
                 .sum();
         return between.stream()
-                        .allMatch(
-                                tab -> !mustBeListed(tab, transfer) || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
+                        .allMatch(tab -> !mustBeListed(tab, transfer)
+                                || transfer.otherNames().contains(ClaimKey.markOf(tab.name)))
                 ? pay(payer, transfer.recipient(), transfer.amount(), List.of())
                         .or(Verdict.CANNOT_TELL, hasSettledAnUnknownRent(payer))
                         .or(
                                 Verdict.UNSEEN_NAME,
                                 claims > SealedTransfer.MAX_NAMES
                                         || between.stream()
-                                                .anyMatch(tab -> (hasRefundInDoubt(tab) || !isOrdinary(tab) || tab.hasAMonthOwed())
+                                                .anyMatch(tab -> (hasRefundInDoubt(tab)
+                                                                || !isOrdinary(tab)
+                                                                || tab.hasAMonthOwed())
                                                         && !transfer.otherNames()
                                                                 .contains(ClaimKey.markOf(tab.name))))
                 : REFUSED;
@@ -258,7 +265,9 @@ final class DebtModel {
                         .filter(Debt::isSettled)
                         .allMatch(debt -> debt.isForgottenAt(nowMillis)
                                 && (debt.amount != transfer.amount()
-                                        || debt.lastChangeDay <= Duration.ofSeconds(datedFromSecond).toDays()));
+                                        || debt.lastChangeDay
+                                                <= Duration.ofSeconds(datedFromSecond)
+                                                        .toDays()));
         return !isOld && !isOrdinary(tab);
     }
 
@@ -317,7 +326,9 @@ final class DebtModel {
     private ModelAnswer payByLink(long payer, Operation.PayRequest request, ClaimCode code) {
         ModelTab tab = tab(code.debtor(), request.recipient(), request.reference());
         if (code.secret() == 0) {
-            return payer != tab.debtor || isOrdinary(tab) ? REFUSED : payByName(tab, request.amount(), false);
+            return payer != tab.debtor || isOrdinary(tab)
+                    ? REFUSED.or(Verdict.CANNOT_TELL, hasRefundInDoubt(tab))
+                    : payByName(tab, request.amount(), false);
         }
         if (tab.invoice == null || tab.invoice.secret != code.secret()) {
             return REFUSED;
@@ -334,7 +345,9 @@ final class DebtModel {
                 ? only(runs.get(run).equals(batch.rows()) ? Verdict.ALREADY_PAID : Verdict.RUN_DIFFERS)
                 : done(() -> runs.put(run, batch.rows()))
                         .or(Verdict.INSUFFICIENT_FUNDS, batch.credits().orElseThrow() > balance(payer));
-        return answer.or(Verdict.OVER_BUDGET, !isInVersion4() && settledRents(payer) + batch.rows().size() > MAX_SETTLED_RENTS);
+        return answer.or(
+                Verdict.OVER_BUDGET,
+                !isInVersion4() && settledRents(payer) + batch.rows().size() > MAX_SETTLED_RENTS);
     }
 
     ModelAnswer row(long payer, String run, Operation.Transfer row) {
@@ -386,7 +399,7 @@ final class DebtModel {
     private Optional<Verdict> refusalWithNothingOwed(ModelTab tab, boolean rentOnly) {
         if ((!rentOnly && tab.rent == null && tab.invoiceAndRefund().anyMatch(Debt::isSettled))
                 || tab.isSettled(ModelTab.lastOpenMonth(nowMillis))
- || (isInVersion4() && tab.hasSettledFrom(ModelTab.firstOpenMonth(nowMillis)))) {
+                || (isInVersion4() && tab.hasSettledFrom(ModelTab.firstOpenMonth(nowMillis)))) {
             return Optional.of(Verdict.ALREADY_PAID);
         }
         if (tab.isSettled(ModelTab.firstOpenMonth(nowMillis))) {
@@ -420,7 +433,7 @@ final class DebtModel {
                 || tab.rent == null
                 || tab.rent.isHeld()
                 || month == null
- || collect.month().orElseThrow() > ModelTab.lastOpenMonth(nowMillis)
+                || collect.month().orElseThrow() > ModelTab.lastOpenMonth(nowMillis)
                 || month.left() != collect.amount()
                 || month.left() > tab.rent.amount) {
             return REFUSED.or(Verdict.ALREADY_PAID, month != null && month.isSettled());

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger pays what the {@link DebtModel} says is owed, and no more. {@code -Dseeds=N -DfirstSeed=N} runs other seeds. */
 class DebtModelTest {
@@ -50,8 +49,8 @@ class DebtModelTest {
                     : calmLife(seed, founding, founding == Version.FIRST ? (int) (seed % 5) * 5 : STEPS / 3, Set.of());
             if (founding == Version.THIRD || seed % 3 == 0) {
                 if (founding != Version.THIRD) {
- life.upgrade(Version.THIRD);
-}
+                    life.upgrade(Version.THIRD);
+                }
                 IntStream.range(0, STEPS / 2).forEach(_ -> life.step());
             }
             life.upgrade(Version.FOURTH);

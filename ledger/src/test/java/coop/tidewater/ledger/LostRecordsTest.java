@@ -1,54 +1,24 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.claim.Debt;
-
-import static coop.tidewater.ledger.AccessTest.trustees;
 import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
-import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
 import static coop.tidewater.protocol.action.Verdict.CANNOT_TELL;
 import static coop.tidewater.protocol.action.Verdict.CLAIM_EXISTS;
 import static coop.tidewater.protocol.action.Verdict.DONE;
 import static coop.tidewater.protocol.action.Verdict.NOT_DUE;
-import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Collected;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Depart;
-import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.action.PaymentRun;
-import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.claim.ClaimReference;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.quota.Budget;
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.tree.Sorts;
-import java.time.Duration;
-import java.time.OffsetDateTime;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -108,7 +78,7 @@ class LostRecordsTest extends TenantAndLandlord {
         billAgainInVersion2(30);
 
         assertThat(List.of(refund(20), refund(30), perform(LANDLORD, new Operation.Transfer(TENANT, 30, "No. 7"))))
-.containsOnly(CANNOT_TELL);
+                .containsOnly(CANNOT_TELL);
     }
 
     @Test
@@ -125,7 +95,8 @@ class LostRecordsTest extends TenantAndLandlord {
     @Test
     void thatDoubtYieldsOnceToTheSellersWordAndStopsNoNewInvoice() {
         billAgainInVersion2(30);
-        var searched = new Operation.ChangeClaim(LANDLORD, ClaimChange.refund(TENANT, "No. 7", 5).asSearched());
+        var searched = new Operation.ChangeClaim(
+                LANDLORD, ClaimChange.refund(TENANT, "No. 7", 5).asSearched());
 
         assertThat(List.of(perform(LANDLORD, searched), perform(LANDLORD, searched), refund(6)))
                 .containsExactly(DONE, CLAIM_EXISTS, DONE);
@@ -272,7 +243,8 @@ class LostRecordsTest extends TenantAndLandlord {
         dropSomeInVersion2();
         bill(LANDLORD, TENANT, "No. 50", 4);
         bill(LANDLORD, TENANT, "No. 51", 4);
-        assertThat(List.of(forgive("No. 50", ClaimKey.INVOICE, 4), byHand(4, "No. 51"))).containsOnly(DONE);
+        assertThat(List.of(forgive("No. 50", ClaimKey.INVOICE, 4), byHand(4, "No. 51")))
+                .containsOnly(DONE);
         becomeTreasury();
 
         assertThat(byOfficersThenChecked("No. 50", 4)).containsExactly(CANNOT_TELL, ALREADY_PAID);
@@ -288,7 +260,8 @@ class LostRecordsTest extends TenantAndLandlord {
 
         assertThat(List.of(pay(new Debt.Invoice(LANDLORD, "No. 50", TENANT, 0), 0, 4), byLink(newLink("No. 52", 1))))
                 .containsOnly(DONE);
-        assertThat(Stream.of(byTerms, byTerms.asSearched(), byTerms.asSearched()).map(each -> perform(TENANT, each)))
+        assertThat(Stream.of(byTerms, byTerms.asSearched(), byTerms.asSearched())
+                        .map(each -> perform(TENANT, each)))
                 .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
     }
 
@@ -303,7 +276,8 @@ class LostRecordsTest extends TenantAndLandlord {
         upgrade();
         passDays(500);
 
-        assertThat(Stream.of(paidByATransfer, unpaid, unpaid, newLink("Eggs", 1)).map(this::byLink))
+        assertThat(Stream.of(paidByATransfer, unpaid, unpaid, newLink("Eggs", 1))
+                        .map(this::byLink))
                 .containsExactly(ALREADY_PAID, DONE, ALREADY_PAID, DONE);
     }
 
@@ -311,13 +285,16 @@ class LostRecordsTest extends TenantAndLandlord {
     void whatVersion3NotedForWantOfRoomStaysOwed() {
         foundIn(Version.THIRD);
         holdTwoYearsWithoutRoom();
-        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0))).hasSize(1);
+        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
+                .hasSize(1);
         upgrade();
         withFreshKey(new Motion.Cancel("Rent"));
 
         assertThat(leftToLandlord()).isEqualTo(24 * 200);
-        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0))).isEmpty();
-        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(0))).isEmpty();
+        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
+                .isEmpty();
+        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(0)))
+                .isEmpty();
     }
 
     @Test

@@ -11,8 +11,8 @@ import java.util.Set;
  */
 record ModelAnswer(Set<Verdict> allowed, Runnable effect) {
     /** For any reason but that it is paid, or that the ledger cannot tell. */
-    static final ModelAnswer REFUSED =
-            new ModelAnswer(EnumSet.complementOf(EnumSet.of(Verdict.DONE, Verdict.ALREADY_PAID, Verdict.CANNOT_TELL)), () -> {});
+    static final ModelAnswer REFUSED = new ModelAnswer(
+            EnumSet.complementOf(EnumSet.of(Verdict.DONE, Verdict.ALREADY_PAID, Verdict.CANNOT_TELL)), () -> {});
 
     /** It asks for what is so already. */
     static final ModelAnswer CHANGES_NOTHING = REFUSED.or(Verdict.DONE, true);

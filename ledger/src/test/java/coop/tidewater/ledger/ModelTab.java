@@ -133,7 +133,8 @@ final class ModelTab {
         if (forgets && invoice != null && invoice.isForgottenAt(nowMillis)) {
             invoice = null;
         }
-        if (forgets && refund != null
+        if (forgets
+                && refund != null
                 && refund.isForgottenAt(nowMillis)
                 && (reverse.invoice == null || reverse.invoice.isForgottenAt(nowMillis))) {
             refund = null;
@@ -161,7 +162,9 @@ final class ModelTab {
 
     /** What a payment under this name goes to, in order. */
     List<Debt> payable(boolean rentOnly) {
-        List<Debt> owedMonths = months.headMap(lastOpenMonth, true).values().stream().filter(Debt::isOpen).toList();
+        List<Debt> owedMonths = months.headMap(lastOpenMonth, true).values().stream()
+                .filter(Debt::isOpen)
+                .toList();
         if (rentOnly || rent != null || !owedMonths.isEmpty()) {
             return owedMonths;
         }

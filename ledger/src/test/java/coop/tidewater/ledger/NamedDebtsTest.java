@@ -1,61 +1,33 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.access.Access;
-import java.util.ArrayList;
-import coop.tidewater.protocol.claim.Debt;
-import java.util.OptionalLong;
-import coop.tidewater.protocol.claim.PaidLink;
-
-import static coop.tidewater.ledger.AccessTest.trustees;
 import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
 import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
-import static coop.tidewater.protocol.action.Verdict.CANNOT_TELL;
-import static coop.tidewater.protocol.action.Verdict.CLAIM_EXISTS;
 import static coop.tidewater.protocol.action.Verdict.DONE;
 import static coop.tidewater.protocol.action.Verdict.NOT_DUE;
 import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.blocks.Receipts;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.access.Board;
-import coop.tidewater.protocol.access.Collected;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
-import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.claim.ClaimReference;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.quota.Budget;
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.tree.Sorts;
-import java.time.Duration;
-import java.time.OffsetDateTime;
-import java.util.HexFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment that names its debt, and what is paid of it, is made once from any number of devices. */
 class NamedDebtsTest extends TenantAndLandlord {
@@ -96,7 +68,8 @@ class NamedDebtsTest extends TenantAndLandlord {
 
         assertThat(Stream.of(TENANT, LANDLORD).flatMap(debtor -> paidBy(debtor).keySet().stream()))
                 .containsExactly(
-                        ClaimKey.of(LANDLORD, "No. 7", ClaimKey.INVOICE), ClaimKey.of(TENANT, "No. 7", ClaimKey.REFUND));
+                        ClaimKey.of(LANDLORD, "No. 7", ClaimKey.INVOICE),
+                        ClaimKey.of(TENANT, "No. 7", ClaimKey.REFUND));
     }
 
     @Test
@@ -187,7 +160,8 @@ class NamedDebtsTest extends TenantAndLandlord {
         assertThat(List.of(pay(month(MARCH), 0, 20), pay(month(FEBRUARY), 0, 5), pay(month(MARCH), 0, 20)))
                 .containsExactly(NOT_DUE, DONE, NOT_DUE);
         assertThat(List.of(collect(15, FEBRUARY), byHand(35, "Rent"))).containsExactly(NOT_DUE, BEYOND_CLAIM);
-        assertThat(List.of(pay(month(FEBRUARY), 5, 15), pay(month(MARCH), 0, 20))).containsOnly(DONE);
+        assertThat(List.of(pay(month(FEBRUARY), 5, 15), pay(month(MARCH), 0, 20)))
+                .containsOnly(DONE);
         assertThat(monthsOwed()).containsExactly(JANUARY);
     }
 
@@ -201,9 +175,11 @@ class NamedDebtsTest extends TenantAndLandlord {
         cancel("Rent");
 
         assertThat(paidBy(TENANT)).hasSize(14);
-        assertThat(List.of(pay(month(JANUARY), 0, 1), grant("Rent", 1, JANUARY))).containsExactly(NO_SUCH_CLAIM, NOT_DUE);
+        assertThat(List.of(pay(month(JANUARY), 0, 1), grant("Rent", 1, JANUARY)))
+                .containsExactly(NO_SUCH_CLAIM, NOT_DUE);
         passUntil(41);
-        assertThat(List.of(grant("Rent", 1, JANUARY), pay(month(JANUARY), 0, 1))).containsExactly(DONE, NOT_DUE);
+        assertThat(List.of(grant("Rent", 1, JANUARY), pay(month(JANUARY), 0, 1)))
+                .containsExactly(DONE, NOT_DUE);
     }
 
     @Test
@@ -261,15 +237,18 @@ class NamedDebtsTest extends TenantAndLandlord {
     @Test
     void whicheverFormOrRowPaysItFirst() {
         passDays(1);
-        List<Debt.Request> links = Stream.of("A", "B", "C").map(name -> newLink(name, 1)).toList();
+        List<Debt.Request> links =
+                Stream.of("A", "B", "C").map(name -> newLink(name, 1)).toList();
         passDays(1);
-        assertThat(List.of(byLink(links.get(0)), byNewRequest("B"), byRow("Bills", 1, "C"))).containsOnly(DONE);
+        assertThat(List.of(byLink(links.get(0)), byNewRequest("B"), byRow("Bills", 1, "C")))
+                .containsOnly(DONE);
 
         assertThat(links).map(this::byLink).containsOnly(ALREADY_PAID);
         assertThat(Stream.of("A", "B", "C").map(this::byNewRequest)).containsOnly(ALREADY_PAID);
         assertThat(byRow("More bills", 1, "A")).isEqualTo(ALREADY_PAID);
         passDays(1);
-        assertThat(Stream.of("A", "B", "C").map(name -> byLink(newLink(name, 1)))).containsOnly(DONE);
+        assertThat(Stream.of("A", "B", "C").map(name -> byLink(newLink(name, 1))))
+                .containsOnly(DONE);
     }
 
     @Test
@@ -283,7 +262,8 @@ class NamedDebtsTest extends TenantAndLandlord {
             passDays(1);
         }
 
-        assertThat(Town.list(ledger, Sorts.PAID_LINKS, TENANT, new PaidLink(0, 0))).hasSizeBetween(400, 480);
+        assertThat(Town.list(ledger, Sorts.PAID_LINKS, TENANT, new PaidLink(0, 0)))
+                .hasSizeBetween(400, 480);
         assertThat(links).map(this::byLink).containsOnly(Verdict.REQUEST_TOO_OLD, ALREADY_PAID);
         assertThat(links)
                 .map(link -> perform(TENANT, new Operation.PayRequest(LANDLORD, 1, link.name(), link.madeSecond())))
@@ -316,7 +296,8 @@ class NamedDebtsTest extends TenantAndLandlord {
         town.vote(ledger, new Change.Issue(TENANT, 2_000));
         for (long month = JANUARY; month < 6; month++) {
             passUntil(month);
-            assertThat(List.of(pay(month(month), 0, 50), collect(200, month))).containsExactly(Verdict.OVER_BUDGET, DONE);
+            assertThat(List.of(pay(month(month), 0, 50), collect(200, month)))
+                    .containsExactly(Verdict.OVER_BUDGET, DONE);
         }
         cancel("Rent");
 

@@ -1,51 +1,35 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.access.Access;
-
 import static coop.tidewater.ledger.AccessTest.trustees;
 import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
 import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
-import static coop.tidewater.protocol.action.Verdict.CANNOT_TELL;
 import static coop.tidewater.protocol.action.Verdict.CLAIM_EXISTS;
 import static coop.tidewater.protocol.action.Verdict.DONE;
 import static coop.tidewater.protocol.action.Verdict.NOT_DUE;
-import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.blocks.Receipts;
-import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
-import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
-import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
-import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.tree.Sorts;
-import java.time.Duration;
-import java.time.OffsetDateTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -238,7 +222,8 @@ class OwedOrPaidTest extends TenantAndLandlord {
         for (int days : List.of(0, 402, 4_000)) {
             passDays(days);
             sweepSettledClaimsOf(LANDLORD);
-            assertThat(List.of(byHand(4, "No. 7"), byRow("Bills " + days, 4, "No. 7"), bill(LANDLORD, TENANT, "No. 7", 5)))
+            assertThat(List.of(
+                            byHand(4, "No. 7"), byRow("Bills " + days, 4, "No. 7"), bill(LANDLORD, TENANT, "No. 7", 5)))
                     .containsExactly(ALREADY_PAID, ALREADY_PAID, CLAIM_EXISTS);
         }
     }
@@ -340,7 +325,9 @@ class OwedOrPaidTest extends TenantAndLandlord {
                 TENANT, owedToLandlord().values().iterator().next().secret());
         assertThat(perform(9, new Operation.PayRequest(LANDLORD, 30, "No. 7", code.asMade())))
                 .isEqualTo(DONE);
-        assertThat(ledger.account(TENANT).orElseThrow().accessAt(0).votes()).map(Access.Vote::motion).containsExactly(other.motion());
+        assertThat(ledger.account(TENANT).orElseThrow().accessAt(0).votes())
+                .map(Access.Vote::motion)
+                .containsExactly(other.motion());
 
         assertThat(List.of(perform(6, new Operation.PayFrom(TENANT, payment, 0)), perform(6, other)))
                 .containsExactly(ALREADY_PAID, DONE);
@@ -481,7 +468,9 @@ class OwedOrPaidTest extends TenantAndLandlord {
 
         withFreshKey(new Motion.Cancel("Rent"));
 
-        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0))).isEmpty();
-        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(0))).isEmpty();
+        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
+                .isEmpty();
+        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(0)))
+                .isEmpty();
     }
 }

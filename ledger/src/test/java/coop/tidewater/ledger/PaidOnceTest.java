@@ -1,9 +1,8 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.ledger.rules.quotas.Prices;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -18,7 +17,6 @@ import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.state.PaidRequests;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.StatementLine;
@@ -136,12 +134,17 @@ class PaidOnceTest {
 
         assertThat(payAThousandRequests()).containsExactlyInAnyOrder(Verdict.ALREADY_PAID, Verdict.OVER_BUDGET);
 
-        assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT)).hasSize((int) (Prices.SHARE_BYTES / Prices.REQUEST_BYTES));
-        assertThat(perform(TENANT, new Operation.Transfer(LANDLORD, 1, "Invoice 1000"))).isEqualTo(Verdict.DONE);
+        assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT))
+                .hasSize((int) (Prices.SHARE_BYTES / Prices.REQUEST_BYTES));
+        assertThat(perform(TENANT, new Operation.Transfer(LANDLORD, 1, "Invoice 1000")))
+                .isEqualTo(Verdict.DONE);
     }
 
     private long coopsBytes() {
-        return Town.read(ledger, new Query.OfCoop(Town.COOP)).orElseThrow().usage().of(Quota.MEMORY);
+        return Town.read(ledger, new Query.OfCoop(Town.COOP))
+                .orElseThrow()
+                .usage()
+                .of(Quota.MEMORY);
     }
 
     /** Each is followed by a repeat of one that was paid, which must say so. It gives the refusals. */

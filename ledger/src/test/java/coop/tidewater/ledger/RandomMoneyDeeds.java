@@ -1,7 +1,5 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.claim.Debt;
-
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -14,6 +12,7 @@ import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.tree.Sorts;
@@ -62,11 +61,16 @@ record RandomMoneyDeeds(Townsfolk folk) {
                         .orElse(List.of());
             case 15, 16 ->
                 folk.someEntry(Sorts.DEBTS, payer, LOWEST)
-                        .map(debt -> folk.oneIn(2) ? payNaming(payer, Debt.of(debt.getKey().party(), payer, debt.getKey(), debt.getValue()), debt.getValue()) : pay(
-                                payer,
-                                debt.getKey().party(),
-                                partOf(debt.getValue().left()),
-                                debt.getValue().name()))
+                        .map(debt -> folk.oneIn(2)
+                                ? payNaming(
+                                        payer,
+                                        Debt.of(debt.getKey().party(), payer, debt.getKey(), debt.getValue()),
+                                        debt.getValue())
+                                : pay(
+                                        payer,
+                                        debt.getKey().party(),
+                                        partOf(debt.getValue().left()),
+                                        debt.getValue().name()))
                         .orElse(List.of());
             case 17, 18 ->
                 folk.someEntry(folk.oneIn(2) ? Sorts.CLAIMS : Sorts.SETTLED, payer, LOWEST)
@@ -84,7 +88,11 @@ record RandomMoneyDeeds(Townsfolk folk) {
         OptionalLong month = folk.oneIn(2) ? OptionalLong.empty() : OptionalLong.of(folk.mostly(folk.month()));
         var collect = new Operation.Collect(payer, rent.name(), landlord, rent.amount(), month);
         return switch (folk.random.nextInt(7)) {
-            case 6 -> payNaming(payer, new Debt.Month(landlord, rent.name(), folk.month() + folk.random.nextInt(3)), Claim.ofRent(rent.name(), rent.amount(), 0));
+            case 6 ->
+                payNaming(
+                        payer,
+                        new Debt.Month(landlord, rent.name(), folk.month() + folk.random.nextInt(3)),
+                        Claim.ofRent(rent.name(), rent.amount(), 0));
             case 0 -> pay(payer, landlord, partOf(rent.amount()), rent.name());
             case 1 -> grant(payer, rent.confirmedBy(folk.keyOf(payer)));
             case 2 ->

@@ -1,26 +1,14 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.claim.Debt;
-
 import static coop.tidewater.ledger.AccessTest.trustees;
-import static coop.tidewater.protocol.action.Verdict.ALREADY_PAID;
-import static coop.tidewater.protocol.action.Verdict.BEYOND_CLAIM;
-import static coop.tidewater.protocol.action.Verdict.CANNOT_TELL;
-import static coop.tidewater.protocol.action.Verdict.CLAIM_EXISTS;
 import static coop.tidewater.protocol.action.Verdict.DONE;
-import static coop.tidewater.protocol.action.Verdict.NOT_DUE;
-import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.blocks.Receipts;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
-import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
@@ -30,9 +18,8 @@ import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
@@ -42,16 +29,11 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.Duration;
 import java.time.OffsetDateTime;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two members of a town, and what they can do about their debts. */
 abstract class TenantAndLandlord {
@@ -65,7 +47,6 @@ abstract class TenantAndLandlord {
 
     Town town = new Town();
     Ledger ledger = town.open();
-
 
     Verdict sealedBesides(List<Long> names) {
         var envelope = Operation.Publish.unsalted(Post.mailboxOf(LANDLORD), new byte[1]);

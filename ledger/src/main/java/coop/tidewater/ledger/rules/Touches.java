@@ -1,8 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.claim.Debt;
-import coop.tidewater.protocol.claim.PaidLink;
-
 import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.ClaimRules;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
@@ -26,9 +23,10 @@ import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Owner;
-import coop.tidewater.protocol.state.PaidRequests;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
@@ -180,12 +178,15 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return switch (debt) {
             case Debt.Request request ->
                 Stream.concat(
-                        Stream.of(ofTerms(payer, () -> request), ofLink(payer, () -> request), ofRun(payer, debt.name())),
+                        Stream.of(
+                                ofTerms(payer, () -> request), ofLink(payer, () -> request), ofRun(payer, debt.name())),
                         ofNamed(payer, request.transfer()));
-            case Debt.Month _ -> Stream.concat(ofRents(payer, List.of(any)), ofMonth(debt.creditor(), payer, debt.name()));
+            case Debt.Month _ ->
+                Stream.concat(ofRents(payer, List.of(any)), ofMonth(debt.creditor(), payer, debt.name()));
             case Debt.Invoice invoice ->
                 Stream.concat(ofRents(payer, List.of(any)), ofClaim(debt.creditor(), invoice.debtor(), debt.name()));
-            case Debt.Refund _ -> Stream.concat(ofRents(payer, List.of(any)), ofClaim(debt.creditor(), payer, debt.name()));
+            case Debt.Refund _ ->
+                Stream.concat(ofRents(payer, List.of(any)), ofClaim(debt.creditor(), payer, debt.name()));
         };
     }
 
@@ -258,7 +259,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         from(Sorts.SETTLED, creditor, creditors, 1),
                         from(Sorts.DEBTS, debtor, debtors, 0),
                         from(Sorts.OFFERS, debtor, debtors, 0),
- from(Sorts.PAID, debtor, debtors, MONTHS_ON_RECORD))
+                        from(Sorts.PAID, debtor, debtors, MONTHS_ON_RECORD))
                 .limit(
                         found.flatMap(Account::tree).isPresent()
                                         && find(creditor).isPresent()
@@ -293,8 +294,15 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                     Motion.OfClaim _,
                     Motion.OfBylaws _ -> ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
-                Stream.concat(Stream.of(at(Sorts.TENANTS, rent.recipient(), ward),
-   from(Sorts.PAID, ward, () -> ClaimKey.of(rent.recipient(), rent.name(), 0), MONTHS_ON_RECORD)), ofPending(ward));
+                Stream.concat(
+                        Stream.of(
+                                at(Sorts.TENANTS, rent.recipient(), ward),
+                                from(
+                                        Sorts.PAID,
+                                        ward,
+                                        () -> ClaimKey.of(rent.recipient(), rent.name(), 0),
+                                        MONTHS_ON_RECORD)),
+                        ofPending(ward));
             case Motion.Grant _ -> ofPending(ward);
             case Motion.Appoint(Board board) ->
                 Stream.concat(
@@ -345,15 +353,11 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
     }
 
     private Stream<Touch> ofRows(long payer, Operation.PayBatch batch) {
-        return batch.rows().stream()
-                .filter(row -> !row.reference().isEmpty())
-                .flatMap(row -> {
-                    Supplier<Debt.Request> terms =
-                            () -> new Debt.Request(row.recipient(), row.reference(), row.amount(), timeMillis / 1000);
-                    return Stream.concat(
-                            Stream.of(ofTerms(payer, terms)),
-                            ofAnyClaim(row.recipient(), payer, row.reference()));
-                });
+        return batch.rows().stream().filter(row -> !row.reference().isEmpty()).flatMap(row -> {
+            Supplier<Debt.Request> terms =
+                    () -> new Debt.Request(row.recipient(), row.reference(), row.amount(), timeMillis / 1000);
+            return Stream.concat(Stream.of(ofTerms(payer, terms)), ofAnyClaim(row.recipient(), payer, row.reference()));
+        });
     }
 
     @SafeVarargs

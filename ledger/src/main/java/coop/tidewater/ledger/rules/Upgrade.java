@@ -1,9 +1,8 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.ledger.rules.payments.DebtsOfVersion3;
-
 import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.protocol.state.Account;
 
 /**
  * Turns the state that frozen rules have left into one for these, before the actions of the first block after the upgrade. It changes

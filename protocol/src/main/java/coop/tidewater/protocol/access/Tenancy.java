@@ -1,11 +1,10 @@
 package coop.tidewater.protocol.access;
 
-import java.util.function.Predicate;
-
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What the recipient's own tree says of a monthly payment, as of the last action that changed it.
@@ -48,7 +47,9 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
                                 rent.amount(),
                                 rent.nextMonth(),
                                 rent.held(),
-                                rent.nextMonth() > 0 && (hasSettledTheMonthBefore.test(rent) || hasBegun(rent, payer.collected(), access)))))
+                                rent.nextMonth() > 0
+                                        && (hasSettledTheMonthBefore.test(rent)
+                                                || hasBegun(rent, payer.collected(), access)))))
                 .toList();
     }
 

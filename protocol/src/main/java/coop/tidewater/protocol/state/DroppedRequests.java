@@ -1,6 +1,5 @@
 package coop.tidewater.protocol.state;
 
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.BitSet;

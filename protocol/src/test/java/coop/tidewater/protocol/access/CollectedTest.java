@@ -1,12 +1,12 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.claim.ClaimKey;
 import static coop.tidewater.protocol.access.Collected.Known.SETTLED;
 import static coop.tidewater.protocol.access.Collected.Known.UNKNOWN;
 import static coop.tidewater.protocol.access.Collected.Known.UNSETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;

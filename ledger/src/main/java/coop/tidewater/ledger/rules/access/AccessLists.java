@@ -1,12 +1,10 @@
 package coop.tidewater.ledger.rules.access;
 
-import coop.tidewater.ledger.rules.payments.ClaimBook;
-
 import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Office;
-import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
@@ -32,7 +30,10 @@ public record AccessLists(Trees trees, ClaimBook claims) {
                 rentsIn(before),
                 rentsIn(after),
                 landlord -> trees.of(Sorts.TENANTS, landlord)
-                        .set(number, Optional.of(claims.tenancies(number, changed, landlord)).filter(rents -> !rents.isEmpty())));
+                        .set(
+                                number,
+                                Optional.of(claims.tenancies(number, changed, landlord))
+                                        .filter(rents -> !rents.isEmpty())));
     }
 
     private static Map<Long, List<Mandate.Monthly>> rentsIn(Access access) {

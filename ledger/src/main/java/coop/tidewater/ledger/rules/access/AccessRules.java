@@ -41,7 +41,8 @@ public final class AccessRules {
     private final EndedRents endedRents;
     private int settled;
 
-    public AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
+    public AccessRules(
+            Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
         this.endedRents = new EndedRents(claims, electorate.timeMillis());
         this.lists = new AccessLists(trees, claims);
         this.claims = claims;
@@ -134,10 +135,13 @@ public final class AccessRules {
             return Verdict.ACCOUNT_CLOSED;
         }
         return change(signer, ward, voter -> {
- Voter.Result result = withoutBackdating(ward, voter.vote(ward, motion));
- return result.verdict() == Verdict.DONE && motion instanceof Motion.Grant(Mandate.Monthly rent) && hasASettledMonth(ward, rent)
-   ? new Voter.Result(Verdict.NOT_DUE, result.access()) : result;
-});
+            Voter.Result result = withoutBackdating(ward, voter.vote(ward, motion));
+            return result.verdict() == Verdict.DONE
+                            && motion instanceof Motion.Grant(Mandate.Monthly rent)
+                            && hasASettledMonth(ward, rent)
+                    ? new Voter.Result(Verdict.NOT_DUE, result.access())
+                    : result;
+        });
     }
 
     private boolean isClosed(long account) {
@@ -148,7 +152,8 @@ public final class AccessRules {
         Access before = electorate.accessOf(ward);
         return new Voter.Result(
                 result.verdict(),
-                result.access().withMonthlies(rent -> before.mandates().contains(rent) ? rent : asGranted(rent, before)));
+                result.access()
+                        .withMonthlies(rent -> before.mandates().contains(rent) ? rent : asGranted(rent, before)));
     }
 
     /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
@@ -162,7 +167,8 @@ public final class AccessRules {
     /** It would owe that month again. */
     private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
         long firstMonth = asGranted(rent, electorate.accessOf(payer)).nextMonth();
-        return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth).isPresent();
+        return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth)
+                .isPresent();
     }
 
     /** An officer's vote for what its caller is to do. It is <em>done</em> only if that makes the quorum. */
@@ -236,8 +242,8 @@ public final class AccessRules {
         lists.update(number, account.extended(), changed);
         meter.hold(number, moreBytes);
         if (account.extended().isPresent()) {
- endedRents.accrue(number, account, access);
-}
+            endedRents.accrue(number, account, access);
+        }
         if (!account.wards().isEmpty()) {
             wards.recount(number, account.accessAt(electorate.timeMillis()));
         }

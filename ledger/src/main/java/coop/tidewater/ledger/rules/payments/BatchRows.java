@@ -1,16 +1,16 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.state.Account;
 import java.util.ArrayList;
-import coop.tidewater.protocol.claim.Debt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.ledger.rules.Records;
 import java.util.stream.Stream;
-import coop.tidewater.protocol.action.Verdict;
 
 /** Which rows of one batch can be paid, and why the others cannot. Nothing changes until they are {@linkplain #save saved}. */
 final class BatchRows {
@@ -96,6 +96,7 @@ final class BatchRows {
     }
 
     private Debt.Request termsOf(Operation.Transfer row) {
-        return new Debt.Request(row.recipient(), row.reference(), row.amount(), plans.debts().timeMillis() / 1000);
+        return new Debt.Request(
+                row.recipient(), row.reference(), row.amount(), plans.debts().timeMillis() / 1000);
     }
 }

@@ -1,26 +1,26 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Entries;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
-import coop.tidewater.protocol.access.Mandate;
 import java.util.Map;
-import coop.tidewater.ledger.rules.quotas.Meter;
-import coop.tidewater.protocol.access.Months;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.protocol.action.SealedTransfer;
-import coop.tidewater.protocol.tree.Sort;
-import coop.tidewater.protocol.tree.Sorts;
 import java.util.stream.Stream;
-import coop.tidewater.protocol.access.Tenancy;
-import coop.tidewater.ledger.rules.Trees;
 
 /** The one place where a claim is written, so that both parties' trees agree with each other and with what is charged. Keys are the creditor's. */
 public final class ClaimBook {
@@ -112,7 +112,8 @@ public final class ClaimBook {
         Predicate<Map.Entry<ClaimKey, Claim>> isMissed = isUnlisted.and(
                 ended -> Book.mustBeListed(ended.getKey(), ended.getValue(), sealed.amount(), timeMillis));
         // What ended before version 4 is only in the creditor's tree. The debtor knows it from a statement of 400 days.
-        Predicate<Map.Entry<ClaimKey, Claim>> isRecent = ended -> !ended.getValue().hasLapsedAt(timeMillis);
+        Predicate<Map.Entry<ClaimKey, Claim>> isRecent =
+                ended -> !ended.getValue().hasLapsedAt(timeMillis);
         return mayHaveAny(creditor)
                 && (mayHave(Sorts.CLAIMS, creditor, debtor, SealedTransfer.MAX_NAMES, isUnlisted)
                         || mayHave(Sorts.PAID, debtor, creditor, MAX_ENDED_OF_ONE_PARTY, isMissed)
@@ -248,7 +249,12 @@ public final class ClaimBook {
         if (trees.hasAccount(landlord)
                 && trees.of(Sorts.TENANTS, landlord).get(tenant).isEmpty()
                 && trees.of(Sorts.ACCEPTED_TENANTS, landlord).get(tenant).isPresent()
-                && !mayHave(Sorts.CLAIMS, landlord, tenant, FEW_CLAIMS, claim -> claim.getKey().isOfRent())) {
+                && !mayHave(
+                        Sorts.CLAIMS,
+                        landlord,
+                        tenant,
+                        FEW_CLAIMS,
+                        claim -> claim.getKey().isOfRent())) {
             trees.of(Sorts.ACCEPTED_TENANTS, landlord).remove(tenant);
         }
     }
@@ -272,7 +278,8 @@ public final class ClaimBook {
         long thisMonth = Months.earliestAt(timeMillis);
         boolean isFull = !hasRoom(key.party(), 1);
         trees.of(Sorts.PAID, key.party()).from(first, SWEPT, first::hasNameOf).entries().stream()
-                .filter(old -> old.getKey().month() < thisMonth && (isFull || old.getValue().hasLapsedAt(timeMillis)))
+                .filter(old -> old.getKey().month() < thisMonth
+                        && (isFull || old.getValue().hasLapsedAt(timeMillis)))
                 .forEach(old -> list(creditor, old.getKey().withParty(key.party()), old.getValue(), false));
     }
 }

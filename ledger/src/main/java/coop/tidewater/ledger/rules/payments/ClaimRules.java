@@ -1,24 +1,21 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.claim.Debt;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
-
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** Making and ending claims (docs/MEMBERS.md). None of it moves a credit: {@link PaymentRules} pays them. */
 public final class ClaimRules {
@@ -127,7 +124,9 @@ public final class ClaimRules {
     private boolean isNameTaken(long creditor, ClaimKey invoice) {
         return claims.find(creditor, invoice).isPresent()
                 || (invoice.party() != ClaimKey.ANYBODY
-                        && claims.find(invoice.party(), invoice.withParty(creditor).withSlot(ClaimKey.REFUND))
+                        && claims.find(
+                                        invoice.party(),
+                                        invoice.withParty(creditor).withSlot(ClaimKey.REFUND))
                                 .isPresent());
     }
 

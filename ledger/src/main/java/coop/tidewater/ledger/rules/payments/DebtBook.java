@@ -1,26 +1,25 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.access.Months;
-import coop.tidewater.ledger.rules.quotas.Prices;
-
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.ledger.rules.access.AccessRules;
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.access.AccessRules;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
-import coop.tidewater.protocol.access.Mandate;
-import java.util.Map;
-import coop.tidewater.protocol.access.Motion;
-import java.util.Optional;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Sort;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
-import coop.tidewater.ledger.rules.Trees;
 
 /**
  * Finds debts by the {@link Book}, and writes down what becomes of them, for one block.
@@ -133,16 +132,15 @@ public final class DebtBook {
     private static Access withoutStaleApprovals(Access access, long creditor, ClaimKey key, Claim claim) {
         Access rest = access;
         for (Access.Vote vote : access.votes()) {
-            boolean isStale =
-                    switch (vote.motion()) {
-                        case Motion.PayDebt(Debt.Claimed debt, long paid, long _) ->
-                            debt.creditor() == creditor
-                                    && debt.keyFor(key.party()).equals(key)
-                                    && (paid != claim.paid() || !claim.isOpen());
-                        case Motion.Pay pay ->
-                            !claim.isOpen() && pay.recipient() == creditor && names(pay.reference(), claim.name());
-                        default -> false;
-                    };
+            boolean isStale = switch (vote.motion()) {
+                case Motion.PayDebt(Debt.Claimed debt, long paid, long _) ->
+                    debt.creditor() == creditor
+                            && debt.keyFor(key.party()).equals(key)
+                            && (paid != claim.paid() || !claim.isOpen());
+                case Motion.Pay pay ->
+                    !claim.isOpen() && pay.recipient() == creditor && names(pay.reference(), claim.name());
+                default -> false;
+            };
             rest = isStale ? rest.withoutVotesFor(vote.motion()) : rest;
         }
         return rest;

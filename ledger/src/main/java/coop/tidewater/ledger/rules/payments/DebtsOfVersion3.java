@@ -1,29 +1,27 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.ledger.rules.access.AccessLists;
-import coop.tidewater.protocol.state.Account;
-import java.util.ArrayList;
 import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.ledger.rules.access.AccessLists;
+import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
-import java.util.Comparator;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Entries;
-import java.util.List;
-import coop.tidewater.protocol.access.Mandate;
-import java.util.Map;
-import coop.tidewater.ledger.rules.quotas.Meter;
-import coop.tidewater.protocol.access.Months;
-import java.util.Optional;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.quota.Quota;
-import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
-import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.ledger.rules.VersionEnds;
 
 /** Converts, once, the few records of versions 1 to 3 that the book has no place for. It opens the trees of few accounts. */
 public final class DebtsOfVersion3 {
@@ -74,14 +72,23 @@ public final class DebtsOfVersion3 {
                             other.recipient() == rent.recipient() && PaymentName.same(other.name(), rent.name()))
                     .sorted(Comparator.comparingLong(Mandate.Monthly::nextMonth))
                     .toList();
-            if (twins.stream().filter(other -> other.amount() == rent.amount()).findFirst().orElseThrow().equals(rent)) {
+            if (twins.stream()
+                    .filter(other -> other.amount() == rent.amount())
+                    .findFirst()
+                    .orElseThrow()
+                    .equals(rent)) {
                 kept.add(twins.getFirst().equals(rent) ? rent : setApart(tenant, rent));
             }
         }
-        Access access = new Access(stored.keys(), stored.board(), stored.votes(), stored.pending(), stored.pause(), kept);
+        Access access =
+                new Access(stored.keys(), stored.board(), stored.votes(), stored.pending(), stored.pause(), kept);
         if (!access.equals(stored)) {
-            accounts.change(tenant, found -> found.withCollected(found.collected().explainedBy(stored)).withAccess(access));
-            new AccessLists(trees, claims).update(tenant, Optional.of(stored), accounts.get(tenant).orElseThrow());
+            accounts.change(
+                    tenant,
+                    found -> found.withCollected(found.collected().explainedBy(stored))
+                            .withAccess(access));
+            new AccessLists(trees, claims)
+                    .update(tenant, Optional.of(stored), accounts.get(tenant).orElseThrow());
             meter.hold(tenant, Prices.of(access) - Prices.of(stored));
             all(trees.of(Sorts.OWED_THROUGH, tenant))
                     .forEach(note -> moveNote(tenant, stored, access, note.getKey(), note.getValue()));

@@ -1,11 +1,11 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
-import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.state.Account;
 
 /**
  * A rent that ends or is held leaves a claim for each unpaid month that had begun everywhere by then. Without room for them, one that ends
@@ -14,22 +14,27 @@ import coop.tidewater.ledger.rules.quotas.Prices;
 public record EndedRents(ClaimBook claims, long timeMillis) {
     /** @param before the payer's record, with the access that is stored */
     public void accrue(long payer, Account before, Access changed) {
-        before.extended().orElseThrow().monthlies().filter(rent -> !goesOn(rent, changed)).forEach(rent -> {
-            long lastMonth = lastMonthOf(payer, before, rent, changed);
-            if (claims.hasRoom(payer, claims.bytesToAccrue(payer, rent, lastMonth))) {
-                claims.accrue(payer, rent, lastMonth);
-            } else if (goesOn(rent.onHold(), changed)) {
-                claims.noteOwedThrough(payer, rent, lastMonth);
-            } else {
-                long thisMonth = Months.earliestAt(timeMillis);
-                claims.accrueTogether(payer, rent, Math.min(lastMonth, thisMonth - 1));
-                claims.accrue(payer, rent.notBefore(thisMonth), lastMonth);
-            }
-            if (changed.monthlies().noneMatch(later -> later.isFor(rent.name(), rent.recipient(), rent.amount()))) {
-                claims.dropOwedThrough(payer, rent);
-            }
-            claims.releaseIfQuit(rent.recipient(), payer);
-        });
+        before.extended()
+                .orElseThrow()
+                .monthlies()
+                .filter(rent -> !goesOn(rent, changed))
+                .forEach(rent -> {
+                    long lastMonth = lastMonthOf(payer, before, rent, changed);
+                    if (claims.hasRoom(payer, claims.bytesToAccrue(payer, rent, lastMonth))) {
+                        claims.accrue(payer, rent, lastMonth);
+                    } else if (goesOn(rent.onHold(), changed)) {
+                        claims.noteOwedThrough(payer, rent, lastMonth);
+                    } else {
+                        long thisMonth = Months.earliestAt(timeMillis);
+                        claims.accrueTogether(payer, rent, Math.min(lastMonth, thisMonth - 1));
+                        claims.accrue(payer, rent.notBefore(thisMonth), lastMonth);
+                    }
+                    if (changed.monthlies()
+                            .noneMatch(later -> later.isFor(rent.name(), rent.recipient(), rent.amount()))) {
+                        claims.dropOwedThrough(payer, rent);
+                    }
+                    claims.releaseIfQuit(rent.recipient(), payer);
+                });
     }
 
     /** A held rent can be replaced by another, which frees no room for the claims of the months that it has only noted. */

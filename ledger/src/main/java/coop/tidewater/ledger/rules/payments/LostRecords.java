@@ -1,20 +1,20 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.access.Collected;
-import coop.tidewater.protocol.claim.Debt;
-import java.util.List;
-import coop.tidewater.protocol.access.Months;
-import java.util.Optional;
-import coop.tidewater.protocol.state.PaidRequests;
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.VersionEnds;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Collected;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.PaidRequests;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * What versions 1 to 3 kept only in part. Where one of them may have lost the record that would stop a payment, the verdict is <em>cannot
@@ -74,7 +74,8 @@ public record LostRecords(Records records, Trees trees, VersionEnds ends, long t
     /** The same for any rent to that creditor whose name has none of those marks. */
     boolean hasCollectedBesides(long payer, long creditor, List<Long> marks) {
         return inAnOpenMonth(
-                payer, (collected, month, access) -> collected.explainedBy(access).hasBesides(creditor, month, marks));
+                payer,
+                (collected, month, access) -> collected.explainedBy(access).hasBesides(creditor, month, marks));
     }
 
     /** Whether any name, to anybody, could be another spelling of a rent that version 1 collected for this month. */
@@ -95,8 +96,7 @@ public record LostRecords(Records records, Trees trees, VersionEnds ends, long t
 
     /** Whether the record of the invoice's refund can be missing, or be that of an earlier invoice with its name. */
     boolean mayHaveRefunded(long seller, ClaimKey key, Claim invoice, Optional<Claim> refund) {
-        return (refund.isEmpty() && invoice.hasLapsedAt(ends.lastMillis()))
-                || doubtsRefundOf(seller, key);
+        return (refund.isEmpty() && invoice.hasLapsedAt(ends.lastMillis())) || doubtsRefundOf(seller, key);
     }
 
     boolean doubtsRefundOf(long seller, ClaimKey invoice) {

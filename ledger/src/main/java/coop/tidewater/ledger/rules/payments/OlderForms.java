@@ -1,12 +1,12 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import java.util.OptionalLong;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Gives operations 35 and 60 their meaning in the book. They name no month and no part, and their signers date a repeat anew, so they are
@@ -40,7 +40,9 @@ record OlderForms(Plans plans) {
         }
         boolean isForAClaim = code.isPresent() || asked.left() > 0;
         Operation.Transfer meant = asMeant(treasury, signed.transfer(), isForAClaim);
-        long made = isForAClaim ? plans.debts().timeMillis() / 1000 : signed.request().madeSecond();
+        long made = isForAClaim
+                ? plans.debts().timeMillis() / 1000
+                : signed.request().madeSecond();
         var request = new Debt.Request(meant.recipient(), meant.reference(), meant.amount(), made);
         if (asked.left() > 0) {
             // Paying changes what is left, and that stops a repeat.
@@ -49,7 +51,8 @@ record OlderForms(Plans plans) {
                     : Plan.refused(Verdict.NO_SUCH_CLAIM);
         }
         boolean isChecked = PaymentName.isChecked(signed.reference());
-        if (isChecked && !meant.equals(signed.transfer())
+        if (isChecked
+                && !meant.equals(signed.transfer())
                 && plans.debts().of(treasury).hasPaidTermsOf(request.withName(signed.reference()))) {
             return Plan.refused(Verdict.ALREADY_PAID);
         }

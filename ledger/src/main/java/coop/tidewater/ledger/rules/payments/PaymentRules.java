@@ -1,23 +1,23 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.ledger.rules.access.AccessRules;
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.ledger.rules.ActingAccount;
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.access.AccessRules;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.protocol.action.SealedTransfer;
-import java.util.function.Supplier;
-import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.access.Voter;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.state.Account;
 import java.time.ZoneOffset;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Moves credits: with the payer's consent, within its funds, and as the payment's {@link Plan} says. */
 public final class PaymentRules {
@@ -175,7 +175,10 @@ public final class PaymentRules {
     private Verdict collect(long signer, Operation.Collect wanted, Mandate.Monthly rent, long month) {
         long payer = wanted.payer();
         var debt = new Debt.Month(rent.recipient(), rent.name(), month);
-        Claim owed = debts.between(payer, rent.recipient()).find(debt).filter(Claim::isOpen).orElse(null);
+        Claim owed = debts.between(payer, rent.recipient())
+                .find(debt)
+                .filter(Claim::isOpen)
+                .orElse(null);
         if (owed == null) {
             return Verdict.NOT_DUE;
         }

@@ -1,5 +1,11 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
@@ -8,20 +14,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import coop.tidewater.protocol.access.Mandate;
 import java.util.Map;
-import coop.tidewater.protocol.access.Months;
 import java.util.Objects;
-import coop.tidewater.protocol.action.Operation;
 import java.util.Optional;
 import java.util.OptionalLong;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.action.SealedTransfer;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import coop.tidewater.protocol.action.Verdict;
+import java.util.stream.Stream;
 
 /**
  * One account's payments that give only a reference, such as transfers and rows. Each goes to what is owed under that name, the oldest

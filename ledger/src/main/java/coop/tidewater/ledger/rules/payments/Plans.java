@@ -1,19 +1,16 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.claim.ClaimKey;
-
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
-import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.action.Operation;
-import java.util.OptionalLong;
-import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.claim.PaidLink;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.ledger.rules.quotas.Prices;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
-import coop.tidewater.protocol.action.Verdict;
 
 /** Works out what each kind of payment would pay. It moves no credit, and asks nobody's consent: that is for the {@link PaymentRules}. */
 public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayRuns runs) {
@@ -95,7 +92,9 @@ public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayR
         if (verdict != Verdict.DONE) {
             return Plan.refused(verdict);
         }
-        return requests.hasRoom(payer, payments.bytes()) ? Plan.owed(payments::save) : Plan.refused(Verdict.OVER_BUDGET);
+        return requests.hasRoom(payer, payments.bytes())
+                ? Plan.owed(payments::save)
+                : Plan.refused(Verdict.OVER_BUDGET);
     }
 
     /** That payment, made once for a dated request. */

@@ -1,19 +1,19 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.claim.Debt;
-import coop.tidewater.protocol.tree.Entries;
-import java.util.List;
-import java.util.Map;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.quotas.Meter;
-import java.util.Optional;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.state.PaidRequests;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
-import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.protocol.action.Verdict;
 
 /**
  * Records the requests that each account pays. A dated one is kept until it lapses, when no payment can name it any more. One that is known
@@ -58,7 +58,8 @@ public record RequestBook(Records records, Trees trees, Meter meter, long timeMi
         return Prices.REQUEST_BYTES
                 * terms.map(Debt.Request::mark)
                         .distinct()
-                        .filter(mark -> trees.of(Sorts.REQUESTS, payer).get(mark).isEmpty())
+                        .filter(mark ->
+                                trees.of(Sorts.REQUESTS, payer).get(mark).isEmpty())
                         .count();
     }
 
@@ -82,7 +83,8 @@ public record RequestBook(Records records, Trees trees, Meter meter, long timeMi
         trees.of(Sorts.REQUESTS, payer)
                 .put(
                         request.mark(),
-                        before.map(old -> new PaidRequests.Entry(Math.max(old.madeSecond(), second), old.byRow() && byRow))
+                        before.map(old -> new PaidRequests.Entry(
+                                        Math.max(old.madeSecond(), second), old.byRow() && byRow))
                                 .orElse(new PaidRequests.Entry(second, byRow)));
         meter.hold(payer, before.isEmpty() ? Prices.REQUEST_BYTES : 0);
     }

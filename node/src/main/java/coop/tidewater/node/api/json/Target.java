@@ -148,6 +148,7 @@ public final class Target {
                     case "accounts/*/debts" -> claims(Sorts.DEBTS, account(name));
                     case "accounts/*/offers" -> claims(Sorts.OFFERS, account(name));
                     case "accounts/*/settled" -> claims(Sorts.SETTLED, account(name));
+                    case "accounts/*/paid" -> claims(Sorts.PAID, account(name));
                     case "accounts/*/wards" -> list(Sorts.WARDS, account(name));
                     case "governance" -> read(new Query.OfGovernance());
                     case "receipts/*" -> new Request.FetchReceipt(Hash.fromHex(name));
