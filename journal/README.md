@@ -256,6 +256,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Members
 
+- [v4](v4-formulas-are-evaluated.md) A workbook's formulas are evaluated, and its formats are shown
+- [v4](v4-rows-and-columns-of-a-register.md) A register's footers, and columns that only look like its balance
 - [575](575-one-reader-for-sheets.md) One reader for sheets, accounts that survive a spreadsheet, and a reference for each row
 - [576](576-names-stay-with-their-coop.md) Members' names stay with their co-op at a founding
 - [577](577-one-outbox.md) One outbox in the Java library: requests, lists that have grown, and a folder after a rescue
@@ -343,6 +345,13 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [693](693-a-wait-for-the-upgrade-that-never-ended.md) A wait for the upgrade that never ended
 - [870](870-a-manual-instead-of-a-notebook.md) A manual instead of a notebook
 - [875](875-a-first-day-with-the-manual.md) A first day with the manual
+
+## Version 4
+
+- [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
+- [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
+- [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
+- [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
 
 ## Bugs
 

@@ -13,8 +13,7 @@ import org.junit.jupiter.api.Test;
 class PublicNamesTest {
     @Test
     void manyPlainReferencesDoNotPushOutASettledRent() {
-        // As version 3 noted that "Rent" to account 9 was settled for month 5.
-        var settled = new Collected(5, List.of(687_358_249L));
+        Collected settled = new Collected(5, List.of((9 + 1L) << 26 | ClaimKey.markOf("Rent") >>> 40));
         List<Long> plain = IntStream.range(0, 100)
                 .mapToObj(each -> ClaimKey.markOf("No. " + each))
                 .toList();

@@ -8,7 +8,6 @@ import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.EndedRents;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Mandate;
@@ -42,7 +41,8 @@ public final class AccessRules {
     private final EndedRents endedRents;
     private int settled;
 
-    public AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
+    public AccessRules(
+            Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
         this.endedRents = new EndedRents(claims, electorate.timeMillis());
         this.lists = new AccessLists(trees, claims);
         this.claims = claims;
@@ -135,10 +135,13 @@ public final class AccessRules {
             return Verdict.ACCOUNT_CLOSED;
         }
         return change(signer, ward, voter -> {
- Voter.Result result = withoutBackdating(ward, voter.vote(ward, motion));
- return result.verdict() == Verdict.DONE && motion instanceof Motion.Grant(Mandate.Monthly rent) && hasASettledMonth(ward, rent)
-   ? new Voter.Result(Verdict.NOT_DUE, result.access()) : result;
-});
+            Voter.Result result = withoutBackdating(ward, voter.vote(ward, motion));
+            return result.verdict() == Verdict.DONE
+                            && motion instanceof Motion.Grant(Mandate.Monthly rent)
+                            && hasASettledMonth(ward, rent)
+                    ? new Voter.Result(Verdict.NOT_DUE, result.access())
+                    : result;
+        });
     }
 
     private boolean isClosed(long account) {
@@ -149,7 +152,8 @@ public final class AccessRules {
         Access before = electorate.accessOf(ward);
         return new Voter.Result(
                 result.verdict(),
-                result.access().withMonthlies(rent -> before.mandates().contains(rent) ? rent : asGranted(rent, before)));
+                result.access()
+                        .withMonthlies(rent -> before.mandates().contains(rent) ? rent : asGranted(rent, before)));
     }
 
     /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
@@ -163,7 +167,8 @@ public final class AccessRules {
     /** It would owe that month again. */
     private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
         long firstMonth = asGranted(rent, electorate.accessOf(payer)).nextMonth();
-        return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth).isPresent();
+        return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth)
+                .isPresent();
     }
 
     /** An officer's vote for what its caller is to do. It is <em>done</em> only if that makes the quorum. */
@@ -207,7 +212,7 @@ public final class AccessRules {
     /** Every change that an action makes to an access comes here. It is refused only if it would grow, and there is no room. */
     public Verdict store(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
-        long moreBytes = growthOf(number, account, access);
+        long moreBytes = growthOf(number, account, access) + endedRents.bytesToReplace(number, account, access);
         return moreBytes > 0 && !meter.limitsOf(account).allow(moreBytes)
                 ? Verdict.OVER_BUDGET
                 : storePrepaid(number, access);
@@ -237,8 +242,8 @@ public final class AccessRules {
         lists.update(number, account.extended(), changed);
         meter.hold(number, moreBytes);
         if (account.extended().isPresent()) {
- endedRents.accrue(number, account, access);
-}
+            endedRents.accrue(number, account, access);
+        }
         if (!account.wards().isEmpty()) {
             wards.recount(number, account.accessAt(electorate.timeMillis()));
         }

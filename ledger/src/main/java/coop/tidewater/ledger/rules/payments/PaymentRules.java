@@ -1,23 +1,23 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.ledger.rules.access.AccessRules;
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.ledger.rules.ActingAccount;
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.access.AccessRules;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.protocol.action.SealedTransfer;
-import java.util.function.Supplier;
-import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.access.Voter;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.state.Account;
 import java.time.ZoneOffset;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Moves credits: with the payer's consent, within its funds, and as the payment's {@link Plan} says. */
 public final class PaymentRules {
@@ -169,15 +169,14 @@ public final class PaymentRules {
             return Verdict.PAYER_LOCKED;
         }
         long month = wanted.month().orElseGet(() -> Months.at(timeMillis, ZoneOffset.UTC));
-        return month > Months.latestAt(timeMillis)
-                ? Verdict.NOT_DUE
-                : collect(signer.number(), wanted, new Debt.Month(mandate.recipient(), mandate.name(), month));
+        return month > Months.latestAt(timeMillis) ? Verdict.NOT_DUE : collect(signer.number(), wanted, mandate, month);
     }
 
-    private Verdict collect(long signer, Operation.Collect wanted, Debt.Month month) {
+    private Verdict collect(long signer, Operation.Collect wanted, Mandate.Monthly rent, long month) {
         long payer = wanted.payer();
-        Claim owed = debts.between(payer, month.creditor())
-                .find(month)
+        var debt = new Debt.Month(rent.recipient(), rent.name(), month);
+        Claim owed = debts.between(payer, rent.recipient())
+                .find(debt)
                 .filter(Claim::isOpen)
                 .orElse(null);
         if (owed == null) {
@@ -186,15 +185,15 @@ public final class PaymentRules {
         if (wanted.amount() != owed.left()) {
             return wanted.amount() > owed.left() ? Verdict.BEYOND_CLAIM : Verdict.NO_MANDATE;
         }
-        if (signer == month.creditor()) {
+        if (signer == rent.recipient()) {
             debts.claims().acceptTenant(signer, payer);
         }
-        Verdict verdict = move(payer, month.creditor(), owed.left(), true);
-        if (verdict == Verdict.DONE) {
-            debts.put(month.creditor(), month.keyFor(payer), owed.withPayment(owed.left()));
-        } else if (verdict == Verdict.INSUFFICIENT_FUNDS && signer != payer) {
-            // This also sets the payer's record, and only a record that is set has its statement's lines chained.
-            debts.claims().put(month.creditor(), month.keyFor(payer), owed);
+        Verdict verdict = carryOut(wanted.credit(signer).orElseThrow(), plans.ofPart(payer, debt, owed, owed.left()))
+                .verdict();
+        if (verdict == Verdict.INSUFFICIENT_FUNDS && signer != payer) {
+            // The payer's statement gets a line, and only a record that is set has its lines chained.
+            accounts.change(payer, same -> same);
+            debts.claims().keepBounced(payer, rent, month);
             return Verdict.PAYER_SHORT;
         }
         return verdict;
