@@ -348,6 +348,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [v4-clients-ask](v4-clients-ask.md) A rent that was paid ahead was taken again: the library and the command offer debts, and guess nothing
+- [v4-fixtures](v4-fixtures-of-version-3.md) What version 3 stored, how encodings are pinned, and the upgrade that gave up at an expired vote
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
