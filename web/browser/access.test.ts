@@ -104,7 +104,7 @@ test("a new member reads what was sealed for her invitation, and no failed hand-
     return Request.read(reader).kind === "lines" ? route.abort() : route.continue();
   });
   await old.press("Replace this device");
-  await expect(old.dialog).toContainText("nothing was replaced");
+  await expect(old.dialog).toContainText("Nothing was changed");
   await old.page.getByLabel("Replace the key all the same").check();
   await old.press("Replace this device");
   await expect.poll(async () => (await erin.state())?.keys).not.toContainEqual(key.publicKey);

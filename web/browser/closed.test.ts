@@ -1,8 +1,17 @@
 /** Closed spaces, across the page, the library and the command. */
 import { expect } from "@playwright/test";
-import { ClosedSpace, provePossession, queries, SigningKey, toHex } from "../src/index.ts";
+import {
+  ClosedSpace,
+  formatLink,
+  Operation,
+  provePossession,
+  queries,
+  SigningKey,
+  strandedBy,
+  toHex,
+} from "../src/index.ts";
 import type { Person } from "./person.ts";
-import { Resident, test } from "./town.ts";
+import { Resident, type Town, test } from "./town.ts";
 
 const posts = (author: Resident, space: bigint, text: string) =>
   new ClosedSpace(author, space).post(new TextEncoder().encode(text));
@@ -121,4 +130,64 @@ test("a browser without X25519 reads and posts, and one whose key can only sign 
   await posts(ben, space, "Welcome");
   await anns.submit({ "Write a post": "Thank you" }, "Post");
   await expect(anns.posts).toContainText(/Thank you.*Welcome.*The old minutes/);
+});
+
+async function withSecrets(town: Town): Promise<{ ann: Resident; space: bigint }> {
+  const [ann, ben] = [await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createClosedSpace", name: "Diary", showsPast: false });
+  await posts(ann, space, "The old minutes");
+  await town.network.commons("pay", ann.number, "5", "--reference", "Plumber", "--as", ben.keyName);
+  await town.network.settle();
+  return { ann, space };
+}
+
+async function expectAllToOpen(phone: Person, space: bigint): Promise<void> {
+  await phone.open("Account");
+  await expect(phone.statement.first()).toContainText("Plumber");
+  await phone.visitSpace(Number(space));
+  await expect(phone.posts).toContainText("The old minutes");
+}
+
+test("a new device reads everything, though the old one is cut off as soon as it says Saved", async ({ town }) => {
+  const { ann, space } = await withSecrets(town);
+  const next = new Resident(town, ann.account, SigningKey.generate());
+  const newKey = await provePossession(next.key, ann.account);
+  const old = await ann.phone();
+  // No action gets through after the one that adds the key.
+  let isAdded = false;
+  await old.page.route(/v1\/batch/, (route) => {
+    const body = route.request().postDataBuffer() ?? Buffer.of();
+    const adds = body.includes(Buffer.from(Operation.encode({ kind: "addKey", newKey })));
+    isAdded ||= adds;
+    return isAdded && !adds ? route.abort() : route.continue();
+  });
+  await old.paste(formatLink(`${town.network.urls[0]}/`, { kind: "device", account: ann.account, newKey }));
+  await old.press("Add this device");
+  await expect(old.log).toContainText("Saved");
+  await old.page.context().close();
+
+  await town.network.settle();
+  await expectAllToOpen(await next.phone(), space);
+});
+
+test("a device is not removed while it alone opens something, and it hands that over at its next visit", async ({
+  town,
+}) => {
+  const { ann, space } = await withSecrets(town);
+  const phone = await (await ann.addsDevice()).phone();
+  await phone.open("Keys");
+  await phone.press("Remove");
+  await phone.confirm();
+  await expect(phone.dialog).toContainText(`opens some posts of space ${space}, 1 sealed reference`);
+  await phone.look("only-it-opens");
+  expect((await ann.state())?.votes).toEqual([]);
+
+  const old = await ann.phone();
+  const change = { leaving: [ann.key.publicKey], staying: (await ann.state())?.keys.slice(1) ?? [] };
+  await expect.poll(() => strandedBy(ann, change)).toBeUndefined();
+  await old.page.context().close();
+  await town.network.settle();
+  await phone.confirm();
+  await phone.counted();
+  await expectAllToOpen(phone, space);
 });

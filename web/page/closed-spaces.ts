@@ -1,17 +1,50 @@
 /** What a change of the member's own keys means for all their closed spaces and sealed references. */
-import { ClosedSpace, handOverReferences } from "../src/index.ts";
+import {
+  empowers,
+  equal,
+  handOver,
+  hasKey,
+  type KeyChange,
+  keeps,
+  type Stranded,
+  strandedBy,
+  toHex,
+} from "../src/index.ts";
 import type { Session } from "./session.ts";
 
 export const canOpenSpaces = async ({ key }: Session) => isSecureContext && (await key.openingSecret()) !== undefined;
 
-const spacesOf = async (session: Session) =>
-  (await canOpenSpaces(session)) ? ClosedSpace.allOf(session.member, session.connection.once) : [];
-
 /** It hands over all that it can, and throws if that is not all. */
-export async function handOver(session: Session, key: Uint8Array): Promise<void> {
-  const failures: unknown[] = [];
-  const note = (error: unknown) => failures.push(error);
-  if (await canOpenSpaces(session)) await handOverReferences(session.member, key, session.connection.once).catch(note);
-  for (const space of await spacesOf(session)) await space.handOver(key).catch(note);
-  if (failures.length > 0) throw failures[0];
+async function handOverTo(session: Session, key: Uint8Array): Promise<void> {
+  if (await canOpenSpaces(session)) await handOver(session.member, key, session.connection.once);
+}
+
+/**
+ * For before a change of the member's keys. It gives a new key all that this device can read, and every key that stays if this one leaves.
+ * Then it says what only another key that leaves can open.
+ */
+export async function prepareFor(
+  session: Session,
+  { leaving, staying }: KeyChange,
+  present: readonly Uint8Array[],
+): Promise<Stranded | undefined> {
+  const isOwn = (key: Uint8Array) => equal(key, session.key.publicKey);
+  for (const key of staying) if (leaving.some(isOwn) || !hasKey({ keys: present }, key)) await handOverTo(session, key);
+  const others = leaving.filter((key) => !isOwn(key));
+  if (others.length === 0) return undefined;
+  const readers = (await canOpenSpaces(session)) ? staying : staying.filter((key) => !isOwn(key));
+  return strandedBy(session.member, { leaving: others, staying: readers }, session.connection.once);
+}
+
+/** Gives each of the account's other keys what it lacks, whoever added it. It is repeated, in this visit or a later one, until it has succeeded. */
+export async function finishHandOvers(session: Session): Promise<void> {
+  const { access, key: own, handedOver } = session;
+  if (!access || !empowers(access, own.publicKey)) return;
+  const others = access.keys.filter((key) => !equal(key, own.publicKey) && keeps(access, key));
+  for (const [name] of handedOver.entries()) if (!others.some((key) => toHex(key) === name)) handedOver.remove(name);
+  for (const key of others) {
+    if (handedOver.get(toHex(key))) continue;
+    await handOverTo(session, key);
+    handedOver.set(toHex(key), "yes");
+  }
 }

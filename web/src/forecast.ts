@@ -36,6 +36,7 @@ export interface Forecast {
   readonly goesOn: Access["pending"];
   /** This and the rest say what follows once the change takes effect. */
   readonly removedKeys: readonly Uint8Array[];
+  readonly keptKeys: readonly Uint8Array[];
   /** The key that becomes the first of several, and so casts the account's votes as a guardian or an officer. */
   readonly newFirstKey: Uint8Array | undefined;
   /** All of them, if too few would be left to decide. */
@@ -132,6 +133,7 @@ function describe(version: bigint, before: Access, result: Access | Verdict, mot
     locked: version === 1n && next.board.areOfficers ? next.votes.some(isFor({ kind: "halt" })) : isLocked(next),
     goesOn: leads ? undefined : next.pending,
     removedKeys,
+    keptKeys: finished.keys,
     newFirstKey:
       finished.keys.length > 1 && !equal(firstKey(finished), firstKey(before)) ? firstKey(finished) : undefined,
     removedTrustees: trusteesOf(before).filter((each) => !trusteesOf(finished).includes(each)),

@@ -46,6 +46,10 @@ export async function secretOf(envelope: Uint8Array, context: Uint8Array, device
   return undefined;
 }
 
+/** By the envelope's own word. */
+export const isAddressedTo = (envelope: Uint8Array, device: Uint8Array) =>
+  parse(Envelope, envelope)?.wraps.some(({ hint }) => equal(hint, hintOf(device))) === true;
+
 /** Nothing if the secret is another's, or the sender has made it badly. */
 export async function contentsOf<T>(codec: Codec<T>, envelope: Uint8Array, context: Uint8Array, secret: Uint8Array) {
   const ciphertext = parse(Envelope, envelope)?.ciphertext;

@@ -5,7 +5,7 @@ import { changeOf, type Line } from "./lines.ts";
 import { Opening, opens, sealedReferenceIn } from "./opening.ts";
 import { isSameName } from "./payment-name.ts";
 import { queries } from "./queries.ts";
-import { contentsOf, contextOf, type OpeningDevice, Secret, secretOf } from "./reference-envelope.ts";
+import { contentsOf, contextOf, isAddressedTo, type OpeningDevice, Secret, secretOf } from "./reference-envelope.ts";
 import { isDenial } from "./setback.ts";
 import { SHARED_REFERENCES } from "./sorts.ts";
 import type { WholePost } from "./state.ts";
@@ -24,6 +24,20 @@ export type Unsealed =
   | { readonly state: "open"; readonly post: bigint; readonly secret: Uint8Array; readonly opening: Opening }
   | { readonly state: "erased" | "locked" | "unavailable" };
 
+/** One sender's gift of references' secrets. Only a key that it is addressed to can tell which they are. */
+interface Share {
+  readonly envelope: Uint8Array;
+  readonly secrets: ReadonlyMap<bigint, Uint8Array> | undefined;
+}
+
+/** A sealed reference that is not erased, and whom it was given to. */
+export interface Held {
+  readonly unsealed: Unsealed;
+  isGivenTo(key: Uint8Array): boolean;
+  /** Also if the key has a share that this device cannot read. */
+  mayBeGivenTo(key: Uint8Array): boolean;
+}
+
 /** A line's reference, or nothing if that is sealed and has not been opened. */
 export type TextOf = (line: Line) => string | undefined;
 
@@ -34,7 +48,7 @@ export const mayBeCalled = (text: string | undefined, name: string) => text === 
 
 /** Opens one account's sealed references, with the keys that the client reads as for it. */
 export class ReferenceReader {
-  readonly #shared = new Map<bigint, Promise<Map<bigint, Uint8Array>>>();
+  readonly #shared = new Map<bigint, Promise<Share[]>>();
   #devices: Promise<OpeningDevice[]> | undefined;
 
   constructor(
@@ -46,25 +60,49 @@ export class ReferenceReader {
   /** By position, for those of the account's lines that have a sealed reference. */
   async open(lines: readonly Line[]): Promise<Map<bigint, Unsealed>> {
     const found = new Map<bigint, Unsealed>();
+    const hasKeys = (await this.#ownDevices()).length > 0;
+    await this.#unsealEach(lines, hasKeys, ({ line }, unsealed) => found.set(line.position, unsealed));
+    return found;
+  }
+
+  /** For a change of the account's keys. One that no node gives is `unavailable`, and given to nobody. */
+  async holdings(lines: readonly Line[]): Promise<Held[]> {
+    const found: Held[] = [];
+    await this.#unsealEach(lines, true, async ({ line, post }, unsealed, envelope) => {
+      if (!envelope && unsealed.state !== "unavailable") return;
+      const shares = envelope ? await this.#sharesAbout(line, envelope) : [];
+      const isGivenTo = (key: Uint8Array) =>
+        (envelope !== undefined && isAddressedTo(envelope, key)) ||
+        shares.some((share) => share.secrets?.has(post) && isAddressedTo(share.envelope, key));
+      const mayBeGivenTo = (key: Uint8Array) =>
+        isGivenTo(key) || shares.some((share) => !share.secrets && isAddressedTo(share.envelope, key));
+      found.push({ unsealed, isGivenTo, mayBeGivenTo });
+    });
+    return found;
+  }
+
+  async #unsealEach(
+    lines: readonly Line[],
+    readsEnvelopes: boolean,
+    take: (sealed: { line: Line; post: bigint }, unsealed: Unsealed, envelope: Uint8Array | undefined) => unknown,
+  ): Promise<void> {
     const all = lines.flatMap((line) => {
       const sealed = sealedReferenceIn(line.reference);
       return sealed ? { line, ...sealed } : [];
     });
     for (let first = 0; first < all.length; first += READS_AT_ONCE) {
       const part = all.slice(first, first + READS_AT_ONCE);
-      const hasKeys = (await this.#ownDevices()).length > 0;
-      const posts = hasKeys ? await this.#envelopesOf(part) : [];
+      const posts = readsEnvelopes ? await this.#envelopesOf(part) : [];
       await Promise.all(
         part.map(async (sealed, at) => {
           const post = posts[at];
           const text = post === "unavailable" ? undefined : post?.text;
           const state = post === "unavailable" ? post : post ? "erased" : "locked";
           const unsealed = text && (await this.#unseal(sealed, text).catch(() => ({ state: "unavailable" }) as const));
-          found.set(sealed.line.position, unsealed ?? { state });
+          await take(sealed, unsealed ?? { state }, text);
         }),
       );
     }
-    return found;
   }
 
   async textsOf(lines: readonly Line[]): Promise<TextOf> {
@@ -81,8 +119,8 @@ export class ReferenceReader {
     const context = contextOf(this.client.verifier.network, payer, payee);
     const secret =
       (await secretOf(envelope, context, await this.#ownDevices())) ??
-      (await this.#sharedBy(this.account)).get(post) ??
-      (await this.#sharedBy(line.counterparty)).get(post);
+      secretAmong(await this.#sharedBy(this.account), post) ??
+      secretAmong(await this.#sharedBy(line.counterparty), post);
     const opening = secret && (await contentsOf(Opening, envelope, context, secret));
     return opening && opens(opening, sealed) ? { state: "open", post, secret, opening } : { state: "locked" };
   }
@@ -118,14 +156,21 @@ export class ReferenceReader {
     return (await this.client.readNewest(posts.map(queries.post), this.trying)).map(({ value }) => value);
   }
 
-  #sharedBy(sender: bigint): Promise<Map<bigint, Uint8Array>> {
-    const secrets = this.#shared.get(sender) ?? this.#readShares(sender);
-    this.#shared.set(sender, secrets);
-    return secrets;
+  /** The other party's are read only where this device needs them itself. */
+  async #sharesAbout({ counterparty }: Line, envelope: Uint8Array): Promise<Share[]> {
+    const isOwn = (await this.#ownDevices()).some(({ key }) => isAddressedTo(envelope, key));
+    return [...(await this.#sharedBy(this.account)), ...(isOwn ? [] : await this.#sharedBy(counterparty))];
   }
 
-  async #readShares(sender: bigint): Promise<Map<bigint, Uint8Array>> {
-    const secrets = new Map<bigint, Uint8Array>();
+  #sharedBy(sender: bigint): Promise<Share[]> {
+    const shares = this.#shared.get(sender) ?? this.#readShares(sender);
+    this.#shared.set(sender, shares);
+    return shares;
+  }
+
+  /** The oldest first. */
+  async #readShares(sender: bigint): Promise<Share[]> {
+    const shares: Share[] = [];
     const context = contextOf(this.client.verifier.network, sender, this.account);
     const [newest] = await this.client.readNewest(
       [queries.entry(SHARED_REFERENCES, this.account, sender)],
@@ -134,10 +179,14 @@ export class ReferenceReader {
     for (let next = newest?.value, count = 0; next !== undefined && count < MAX_SHARES_READ; count++) {
       const [{ text, previous } = {}] = await this.#read([next]);
       const own = text && (await secretOf(text, context, await this.#ownDevices()));
-      for (const { post, secret } of (own && (await contentsOf(SharedSecrets, text, context, own))) ?? [])
-        secrets.set(post, secret);
+      const listed = own && (await contentsOf(SharedSecrets, text, context, own));
+      if (text)
+        shares.unshift({ envelope: text, secrets: listed && new Map(listed.map((each) => [each.post, each.secret])) });
       next = previous;
     }
-    return secrets;
+    return shares;
   }
 }
+
+const secretAmong = (shares: readonly Share[], post: bigint) =>
+  shares.find(({ secrets }) => secrets?.has(post))?.secrets?.get(post);

@@ -1,5 +1,5 @@
 /** Sealing a transfer's reference, and passing old ones on. An `Outbox` seals by itself, and `statement` opens. */
-import { accessOf } from "./access.ts";
+import { accessOf, type KeyChange } from "./access.ts";
 import { MAX_OTHER_NAMES, type Operation, salted } from "./actions.ts";
 import { markOf } from "./claims.ts";
 import type { Client } from "./client.ts";
@@ -11,7 +11,7 @@ import { commitmentOf, MAX_OPENING_BYTES, Opening, sealedReferenceIn } from "./o
 import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { contextOf, sealEnvelope } from "./reference-envelope.ts";
-import { ReferenceReader, SECRETS_PER_SHARE, SharedSecrets, type Unsealed } from "./reference-reader.ts";
+import { type Held, ReferenceReader, SECRETS_PER_SHARE, SharedSecrets, type Unsealed } from "./reference-reader.ts";
 import { monthliesOf } from "./rent-by-hand.ts";
 import type { Account } from "./state.ts";
 import { rowsBefore } from "./statement.ts";
@@ -19,6 +19,8 @@ import { fromHex, MAX_VARINT, toHex } from "./wire.ts";
 
 /** An invoice that is paid has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
 const SEARCHED_LINES = 1_000;
+
+const NOT_ALL_GIVEN = "some references were given by no node";
 
 type Transfer = Operation & { kind: "transfer" };
 
@@ -100,26 +102,47 @@ async function envelopeFor({ client, account }: Member, addressee: bigint, devic
   return salted(await sealEnvelope(contextOf(client.verifier.network, account, addressee), devices, plain));
 }
 
-/** Lets a key that is about to join or replace the member's read all that this one can. Gives how many references those are. */
+/** Lets a key that joins or replaces the member's read all that this one can. Gives how many references it lacked. */
 export const handOverReferences = (member: Member, device: Uint8Array, trying: Trying = {}) =>
-  share(member, member.account, [device], trying);
+  // With this key too, which can then tell what the other has been given.
+  share(member, member.account, [device, member.key.publicKey], (held) => !held.isGivenTo(device), trying);
 
 /** Lets that account's present devices read the references of its payments with the member, as after its recovery. */
 export const shareReferences = async (member: Member, party: bigint, trying: Trying = {}) =>
-  share(member, party, await devicesOf(member.client, [party], trying), trying);
+  share(member, party, await devicesOf(member.client, [party], trying), () => true, trying);
+
+/** How many of the member's references open for a key that is `leaving`, and for none that is `staying`. */
+export async function strandedReferences(member: Member, { leaving, staying }: KeyChange, trying: Trying = {}) {
+  let count = 0;
+  for await (const held of holdingsWith(member, member.account, trying)) {
+    if (held.unsealed.state === "unavailable") throw new Error(NOT_ALL_GIVEN);
+    if (leaving.some(held.mayBeGivenTo) && !staying.some(held.isGivenTo)) count++;
+  }
+  return count;
+}
+
+/** @param party the member's own account stands for everybody */
+async function* holdingsWith({ client, account }: Member, party: bigint, trying: Trying): AsyncGenerator<Held> {
+  const reader = new ReferenceReader(client, account, trying);
+  const own = (await newest(client, queries.account(account), trying)).value as Account;
+  if (client.verifier.roster(client.verifier.epochId.number).version === 1n) return;
+  for await (const rows of rowsBefore(client, account, own, trying)) {
+    const lines = rows.map(({ line }) => line).filter((line) => party === account || party === line.counterparty);
+    yield* await reader.holdings(lines);
+  }
+}
 
 /** What it has gathered is sent even if the rest cannot be read. */
-async function share(member: Member, party: bigint, devices: Uint8Array[], trying: Trying): Promise<number> {
-  const { client, account } = member;
-  const reader = new ReferenceReader(client, account, trying);
+async function share(
+  member: Member,
+  party: bigint,
+  devices: Uint8Array[],
+  isWanted: (held: Held) => boolean,
+  trying: Trying,
+): Promise<number> {
   const found: Unsealed[] = [];
   try {
-    const own = (await newest(client, queries.account(account), trying)).value as Account;
-    if (client.verifier.roster(client.verifier.epochId.number).version === 1n) return 0;
-    for await (const rows of rowsBefore(client, account, own, trying)) {
-      const lines = rows.map(({ line }) => line).filter((line) => party === account || party === line.counterparty);
-      for (const each of (await reader.open(lines)).values()) found.push(each);
-    }
+    for await (const held of holdingsWith(member, party, trying)) if (isWanted(held)) found.push(held.unsealed);
   } catch {
     found.push({ state: "unavailable" });
   }
@@ -133,6 +156,6 @@ async function share(member: Member, party: bigint, devices: Uint8Array[], tryin
     const { verdict } = receipt.inclusion.outcome;
     if (verdict !== "done") throw new Error(`the ledger refused to pass the references on: ${verdict}`);
   }
-  if (found.some(({ state }) => state === "unavailable")) throw new Error("some references were given by no node");
+  if (found.some(({ state }) => state === "unavailable")) throw new Error(NOT_ALL_GIVEN);
   return gathered.length;
 }

@@ -1,26 +1,65 @@
 /** The confirmation of a change of keys, trustees or mandates. It counts the votes as the ledger will. */
 import { type Signal, signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import { type AccessChange, accountName, forecast, type Motion } from "../../src/index.ts";
+import {
+  type Access,
+  type AccessChange,
+  accountName,
+  forecast,
+  hasKey,
+  type KeyChange,
+  type Motion,
+  type Stranded,
+} from "../../src/index.ts";
 import { motionOf, surprisesOf, timingOf, whyRefused } from "../access-words.ts";
-import { handOver } from "../closed-spaces.ts";
+import { prepareFor } from "../closed-spaces.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import type { Session } from "../session.ts";
-import { BROWSERS_FORGET, motionWords, operationWords, sentence } from "../words.ts";
+import { BROWSERS_FORGET, complaint, counted, keyWords, motionWords, operationWords, sentence } from "../words.ts";
 
-type Remainder = "none" | "kept" | "left behind";
+/** Whether the member is asked to accept a loss, and whether they have. */
+type Loss = "unasked" | "refused" | "accepted";
+
+const ALL_THE_SAME = {
+  addKey: "Add the key all the same",
+  rotateKey: "Replace the key all the same",
+  removal: "Go on even if closed posts or sealed references are lost with it",
+};
 
 /** A key that may be stolen cannot wait for the nodes. */
-function LeaveBehind({ remainder }: { remainder: Signal<Remainder> }) {
-  return remainder.value === "none" ? null : (
-    <label>
+function AcceptLoss({ loss, words }: { loss: Signal<Loss>; words: string }) {
+  return loss.value === "unasked" ? null : (
+    <label class="tick">
       <input
         type="checkbox"
-        onChange={({ currentTarget }) => (remainder.value = currentTarget.checked ? "left behind" : "kept")}
+        onChange={({ currentTarget }) => (loss.value = currentTarget.checked ? "accepted" : "refused")}
       />
-      Replace the key all the same
+      {words}
     </label>
   );
+}
+
+function strandedWords({ spaces, references }: Stranded, leaving: readonly Uint8Array[]): string {
+  const what = [
+    ...spaces.map((space) => `some posts of space ${space}`),
+    ...(references > 0 ? [counted(references, "sealed reference")] : []),
+  ];
+  return `Nothing was removed: only ${leaving.map(keyWords).join(" or ")} opens ${what.join(", ")}. Open this page on that device for a minute, and it hands them over. Then try again.`;
+}
+
+/** Throws unless the keys that stay will read all that the account's keys do now, or the member has accepted the loss. */
+async function refuseToLose(session: Session, keys: KeyChange, before: Access, loss: Signal<Loss>): Promise<void> {
+  const isNothingToGive =
+    keys.staying.every((key) => hasKey(before, key)) && hasKey({ keys: keys.staying }, session.key.publicKey);
+  if (loss.value === "accepted" && isNothingToGive) return;
+  const fault = await prepareFor(session, keys, before.keys).then(
+    (stranded) => stranded && strandedWords(stranded, keys.leaving),
+    (error) =>
+      `Nothing was changed, since your keys might then not open all your closed spaces and sealed references. ${complaint(error)} Try again later.`,
+  );
+  if (!fault || loss.value === "accepted") return;
+  loss.value = "refused";
+  throw new Error(fault);
 }
 
 /** It throws if the ledger would refuse the change. */
@@ -52,29 +91,21 @@ export async function reviewChange(
     );
   }
   const what = motion ? motionWords(motion, access) : operationWords(change);
-  const remainder = signal<Remainder>("none");
-  const refuseToLose = (cause: unknown) => {
-    if (remainder.value === "left behind") return;
-    remainder.value = "kept";
-    throw new Error(
-      "The new key could not be given all your closed spaces and sealed references, so nothing was replaced. Try again later.",
-      { cause },
-    );
-  };
+  const keys = { leaving: expected.removedKeys, staying: expected.keptKeys };
+  const changesOwnKeys = account === session.account && (!isVote || keys.leaving.length > 0);
+  const loss = signal<Loss>(changesOwnKeys && isVote ? "refused" : "unasked");
   return {
     title: sentence(account === session.account ? what : `for ${accountName(account)}: ${what}`).replace(/\.$/, "?"),
     says: [
       ...introduction,
       ...surprisesOf(expected, motion, access).map((words) => <Warning key={words}>{words}</Warning>),
       ...timingOf(expected, access),
-      <LeaveBehind key="remainder" remainder={remainder} />,
+      <AcceptLoss key="loss" loss={loss} words={ALL_THE_SAME[isVote ? "removal" : change.kind]} />,
     ],
     button,
     async act() {
-      if (change.kind === "rotateKey") await handOver(session, change.newKey.key).catch(refuseToLose);
+      if (changesOwnKeys) await refuseToLose(session, keys, access, loss);
       await session.outbox.send(change);
-      // If this fails, the new device can still ask this one.
-      if (change.kind === "addKey") handOver(session, change.newKey.key).catch(() => {});
     },
   };
 }

@@ -46,7 +46,7 @@ const ReferenceField = ({ initial }: { initial?: string }) => (
       optional
       hint="Optional. It is sealed for you and them, unless it names a rent or an invoice."
     />
-    <label>
+    <label class="tick">
       <input type="checkbox" name="public" defaultChecked={Boolean(initial)} /> Do not seal it. Operators can then read
       it.
     </label>

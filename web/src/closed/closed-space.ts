@@ -1,3 +1,4 @@
+import type { KeyChange } from "../access.ts";
 import { MAX_POST_BYTES, type Operation, type Outcome, type Seal, salted } from "../actions.ts";
 import type { Trying } from "../failover.ts";
 import type { Member } from "../member.ts";
@@ -156,15 +157,35 @@ export class ClosedSpace {
   }
 
   /**
-   * Gives another key of this account all that this one can read. Do it before a rotation: there may be no other member to ask. If no node
-   * gives some note, it hands over the rest, and then throws.
+   * Gives another key of this account all that this one can read and that one lacks. There may be no other member to ask. If no node gives
+   * some note, it hands over the rest, and then throws.
    */
   async handOver(key: Uint8Array): Promise<void> {
     const { secrecy } = await this.#view.space();
     const given = this.#log.withoutTheUnavailable();
-    const epochs = epochsAmong(await given.back(secrecy, Infinity));
-    await this.#grant(given, secrecy, { account: this.member.account, key }, epochs, async () => true);
+    const heir = { account: this.member.account, key };
+    const held = await given.addressedTo(secrecy, heir);
+    const lacking = epochsAmong(await given.back(secrecy, Infinity)).filter((epoch) => !held.has(epoch));
+    await this.#grant(given, secrecy, heir, lacking, async () => true);
     given.requireAllGiven();
+  }
+
+  /** Whether some posts open for one of this account's keys that are `leaving`, and for none that is `staying`. */
+  async isStrandedBy({ leaving, staying }: KeyChange): Promise<boolean> {
+    const { secrecy } = await this.#view.space();
+    const log = this.#log.withoutTheUnavailable();
+    const openedBy = async (keys: readonly Uint8Array[]) => {
+      const epochs = [];
+      for (const key of keys) epochs.push(...(await log.addressedTo(secrecy, { account: this.member.account, key })));
+      return epochs;
+    };
+    const [lost, kept] = [await openedBy(leaving), new Set(await openedBy(staying))];
+    log.requireAllGiven();
+    return lost.some((epoch) => !kept.has(epoch));
+  }
+
+  get number(): bigint {
+    return this.#view.number;
   }
 
   /** After a rescue, other notes may have the same numbers. */

@@ -4,7 +4,7 @@ import type { Secrecy } from "../state.ts";
 import { equal } from "../wire.ts";
 import { type Envelopes, parse, type Secrets } from "./envelopes.ts";
 import { pairOfDevice } from "./hpke.ts";
-import { deviceOf, type Group, isDevice, type KeyEpoch, KeyNote, placeOf } from "./key-note.ts";
+import { deviceOf, type Group, type Holder, isDevice, type KeyEpoch, KeyNote, placeOf } from "./key-note.ts";
 import type { SpaceView } from "./space-view.ts";
 
 /** So far back members look for requests. */
@@ -104,6 +104,19 @@ export class KeyLog {
       if (await this.entitles(secrecy, epoch, account)) owed.push(epoch);
     }
     return owed;
+  }
+
+  /** The key epochs whose secrets the notes say were given to that device. */
+  async addressedTo(secrecy: Secrecy, holder: Holder): Promise<Set<bigint>> {
+    const given = new Set<bigint>();
+    // A note passes on only earlier secrets, so one pass from the newest finds all.
+    for (const { post, note } of await this.back(secrecy, Infinity)) {
+      if (note?.kind === "grant" && equal(note.device, holder.key)) for (const epoch of note.epochs) given.add(epoch);
+      if (note?.kind !== "epoch") continue;
+      if ((await this.groupOf(post, holder.account))?.devices.some(isDevice(deviceOf(holder)))) given.add(post);
+      if (given.has(post)) for (const epoch of note.past) given.add(epoch);
+    }
+    return given;
   }
 
   async secretOfGroup(group: Group): Promise<Uint8Array | undefined> {

@@ -10,6 +10,7 @@ import coop.tidewater.client.outbox.Intention;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,59 @@ class HandingOverTest {
                 network.succeeds("key rotate phone --leave-behind --as alice --node " + liar.listen());
             }
             assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    @Test
+    void aKeyIsNotRemovedWhileItAloneOpensSomething() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            network.succeeds("space create Board --closed --as alice");
+            network.succeeds("space post 1 minutes --as alice");
+            network.succeeds("pay alice 5 --reference Plumber --as bob");
+            network.succeeds("key new phone");
+            try (var liar = FalseNode.refusingPosts(network, _ -> true, Problem.Code.FORBIDDEN)) {
+                String add = "key add phone --as alice --node " + liar.listen();
+                assertThat(network.fails(add)).contains("NOT added");
+                network.succeeds(add + " --leave-behind");
+            }
+            String revoke = "access revoke " + network.wallet().key("alice").secret().publicKey() + " --as phone";
+            String loss = "no key that stays opens some posts of space 1, 1 of your sealed references";
+
+            assertThat(network.fails(revoke)).contains(loss);
+            assertThat(network.fails("access recover phone --as phone")).contains(loss);
+            network.succeeds("key hand-over --as alice");
+            long position = positionOf(network);
+            network.succeeds("key hand-over --as alice");
+            assertThat(positionOf(network)).as("a repeat sends nothing").isEqualTo(position);
+
+            keepOnly("phone", network);
+            network.succeeds(revoke);
+            assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+            assertThat(network.succeeds("statement phone")).contains("Plumber");
+        }
+    }
+
+    @Test
+    void aKeyThatResignsFirstHandsOverWhatItAloneOpens() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            network.succeeds("space create Board --closed --as alice");
+            network.succeeds("space post 1 minutes --as alice");
+            network.succeeds("key new phone");
+            try (var liar = FalseNode.refusingPosts(network, _ -> true, Problem.Code.FORBIDDEN)) {
+                network.succeeds("key add phone --leave-behind --as alice --node " + liar.listen());
+            }
+
+            network.succeeds("access revoke " + network.wallet().key("alice").secret().publicKey() + " --as alice");
+
+            keepOnly("phone", network);
+            assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    private static long positionOf(SmallNetwork network) throws IOException {
+        Wallet wallet = network.wallet();
+        try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+            return client.readNewest(new Query.OfGovernance()).join().position();
         }
     }
 

@@ -33,6 +33,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -53,12 +55,22 @@ public final class SealedReferences {
 
     private record Unsealed(long post, byte[] secret, Opening opening) {}
 
+    /** A line's sealed reference that is not erased. */
+    private record Held(StatementLine line, SealedReference sealed, ReferenceEnvelope envelope) {}
+
+    /** One sender's gift of references' secrets, by post. Only a key that it is addressed to can tell which they are. */
+    private record Share(ReferenceEnvelope envelope, Optional<Map<Long, byte[]>> secrets) {
+        Optional<byte[]> secretOf(long post) {
+            return secrets.map(all -> all.get(post));
+        }
+    }
+
     private final LedgerClient client;
     private final long account;
     private final Map<PublicKey, Hpke.KeyPair> devices = new HashMap<>();
 
-    /** By sender, and then by post. */
-    private final Map<Long, Map<Long, byte[]>> shared = new ConcurrentHashMap<>();
+    /** By sender, the oldest first. */
+    private final Map<Long, List<Share>> shared = new ConcurrentHashMap<>();
 
     public SealedReferences(LedgerClient client, long account) {
         this.client = client;
@@ -106,7 +118,7 @@ public final class SealedReferences {
     /** For a line of this account. Empty if its reference is plain, erased, or for none of these keys, or if no node gives it. */
     public Optional<Opening> open(StatementLine line) {
         try {
-            return unseal(line).map(Unsealed::opening);
+            return devices.isEmpty() ? Optional.empty() : heldIn(line).flatMap(this::unseal).map(Unsealed::opening);
         } catch (CompletionException _) {
             return Optional.empty();
         }
@@ -144,22 +156,43 @@ public final class SealedReferences {
                         .orElse(true);
     }
 
-    private Optional<Unsealed> unseal(StatementLine line) {
-        SealedReference sealed = SealedReference.in(line.reference()).orElse(null);
-        if (sealed == null || devices.isEmpty()) {
-            return Optional.empty();
-        }
-        long other = line.counterparty();
-        Hash context = line.change() > 0 ? contextOf(other, account) : contextOf(account, other);
-        return envelopeOf(line, sealed.post())
-                .flatMap(post -> ReferenceEnvelope.of(post.text()))
-                .flatMap(envelope -> ownSecretOf(envelope, context)
-                        .or(() -> sharedBy(account, sealed.post()))
-                        .or(() -> sharedBy(other, sealed.post()))
-                        .flatMap(secret -> envelope.open(context, secret)
-                                .flatMap(plain -> ReferenceEnvelope.parse(plain, Opening::decode))
-                                .filter(sealed::isOpenedBy)
-                                .map(opening -> new Unsealed(sealed.post(), secret, opening))));
+    private Optional<Held> heldIn(StatementLine line) {
+        return SealedReference.in(line.reference())
+                .flatMap(reference -> envelopeOf(line, reference.post())
+                        .flatMap(post -> ReferenceEnvelope.of(post.text()))
+                        .map(envelope -> new Held(line, reference, envelope)));
+    }
+
+    private Optional<Unsealed> unseal(Held held) {
+        long other = held.line.counterparty();
+        long post = held.sealed.post();
+        Hash context = held.line.change() > 0 ? contextOf(other, account) : contextOf(account, other);
+        return ownSecretOf(held.envelope, context)
+                .or(() -> sharedBy(account, post))
+                .or(() -> sharedBy(other, post))
+                .flatMap(secret -> held.envelope
+                        .open(context, secret)
+                        .flatMap(plain -> ReferenceEnvelope.parse(plain, Opening::decode))
+                        .filter(held.sealed::isOpenedBy)
+                        .map(opening -> new Unsealed(post, secret, opening)));
+    }
+
+    private boolean isGivenTo(PublicKey key, Held held) {
+        return held.envelope.isAddressedTo(key)
+                || sharesAbout(held, key).anyMatch(share -> share.secretOf(held.sealed.post()).isPresent());
+    }
+
+    /** Also if the key has a share that this device cannot read. */
+    private boolean mayBeGivenTo(PublicKey key, Held held) {
+        return isGivenTo(key, held) || sharesAbout(held, key).anyMatch(share -> share.secrets.isEmpty());
+    }
+
+    /** Those for that key. The other party's are read only where this device needs them itself. */
+    private Stream<Share> sharesAbout(Held held, PublicKey key) {
+        boolean isOwn = devices.keySet().stream().anyMatch(held.envelope::isAddressedTo);
+        return (isOwn ? Stream.of(account) : Stream.of(account, held.line.counterparty()))
+                .flatMap(sender -> sharesBy(sender).stream())
+                .filter(share -> share.envelope.isAddressedTo(key));
     }
 
     private Optional<byte[]> ownSecretOf(ReferenceEnvelope envelope, Hash context) {
@@ -187,12 +220,17 @@ public final class SealedReferences {
     }
 
     private Optional<byte[]> sharedBy(long sender, long post) {
-        return Optional.ofNullable(
-                shared.computeIfAbsent(sender, this::readShares).get(post));
+        return sharesBy(sender).stream()
+                .flatMap(share -> share.secretOf(post).stream())
+                .findFirst();
     }
 
-    private Map<Long, byte[]> readShares(long sender) {
-        var secrets = new HashMap<Long, byte[]>();
+    private List<Share> sharesBy(long sender) {
+        return shared.computeIfAbsent(sender, this::readShares);
+    }
+
+    private List<Share> readShares(long sender) {
+        var shares = new ArrayList<Share>();
         Hash context = contextOf(sender, account);
         long next = client.readNewest(new Query.OfEntry<>(Sorts.SHARED_REFERENCES, account, sender))
                 .join()
@@ -201,43 +239,70 @@ public final class SealedReferences {
         for (int count = 0; next != Post.NONE && count < MAX_SHARES_READ; count++) {
             Optional<WholePost> share = read(next);
             share.flatMap(post -> ReferenceEnvelope.of(post.text()))
-                    .flatMap(envelope ->
-                            ownSecretOf(envelope, context).flatMap(secret -> envelope.open(context, secret)))
-                    .flatMap(plain -> ReferenceEnvelope.parse(
-                            plain,
-                            in -> in.list(
-                                    SECRETS_PER_SHARE,
-                                    from -> Map.entry(from.varint(), from.raw(ReferenceEnvelope.SECRET_BYTES)))))
-                    .ifPresent(all -> all.forEach(each -> secrets.put(each.getKey(), each.getValue())));
+                    .ifPresent(envelope -> shares.add(new Share(envelope, secretsIn(envelope, context))));
             next = share.map(post -> post.post().previous()).orElse(Post.NONE);
         }
-        return secrets;
+        return shares.reversed();
     }
 
-    /** Lets a key that is about to join or replace the signer's read all that this can, or throws. Gives how many references those are. */
+    private Optional<Map<Long, byte[]>> secretsIn(ReferenceEnvelope share, Hash context) {
+        return ownSecretOf(share, context)
+                .flatMap(secret -> share.open(context, secret))
+                .flatMap(plain -> ReferenceEnvelope.parse(
+                        plain,
+                        in -> in.list(
+                                SECRETS_PER_SHARE,
+                                from -> Map.entry(from.varint(), from.raw(ReferenceEnvelope.SECRET_BYTES)))))
+                .map(all -> all.stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, later) -> later)));
+    }
+
+    /** Lets a key that joins or replaces the signer's read all that this can, or throws. Gives how many references it lacked. */
     public long handOver(PublicKey device, Function<Operation, Action> sign) {
-        return share(account, List.of(device), sign);
+        // With this client's own keys, which can then tell what the other has been given.
+        List<PublicKey> readers = Stream.concat(Stream.of(device), presentDevices()).toList();
+        return share(account, readers, held -> !isGivenTo(device, held), sign);
     }
 
     /** Lets that account's present devices read the references of its payments with this one, as after its recovery. */
     public long shareWith(long party, Function<Operation, Action> sign) {
-        return share(party, devicesOf(party).join(), sign);
+        return share(party, devicesOf(party).join(), _ -> true, sign);
+    }
+
+    /** How many references open for a key that leaves, and for none that stays. It throws if no node gives one. */
+    public long strandedBy(KeyChange change) {
+        return linesWith(account)
+                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, line -> heldIn(line)
+                        .filter(held -> change.staying().stream().noneMatch(key -> isGivenTo(key, held))
+                                && change.leaving().stream().anyMatch(key -> mayBeGivenTo(key, held)))))
+                .filter(Optional::isPresent)
+                .count();
+    }
+
+    /** A folder may still hold keys that have left the account, and those must be given nothing more. */
+    private Stream<PublicKey> presentDevices() {
+        return devicesOf(account).join().stream().filter(devices::containsKey);
+    }
+
+    /** @param party this account stands for everybody */
+    private Stream<StatementLine> linesWith(long party) {
+        return client.isInVersion1().join()
+                ? Stream.empty()
+                : Statement.unopened(client, account)
+                        .filter(line -> SealedReference.in(line.reference()).isPresent()
+                                && (party == account || party == line.counterparty()));
     }
 
     /** What it has gathered is sent even if the rest cannot be read. */
-    private long share(long party, List<PublicKey> readers, Function<Operation, Action> sign) {
-        if (client.isInVersion1().join()) {
-            return 0;
-        }
+    private long share(
+            long party, List<PublicKey> readers, Predicate<Held> isWanted, Function<Operation, Action> sign) {
         var gathered = new ArrayList<Unsealed>();
         var failure = new AtomicReference<CompletionException>();
         try {
-            Statement.unopened(client, account)
-                    .filter(line -> SealedReference.in(line.reference()).isPresent()
-                            && (party == account || party == line.counterparty()))
+            linesWith(party)
                     .gather(Gatherers.mapConcurrent(READS_AT_ONCE, line -> {
                         try {
-                            return unseal(line);
+                            return heldIn(line).filter(isWanted).flatMap(this::unseal);
                         } catch (CompletionException e) {
                             failure.set(e);
                             return Optional.<Unsealed>empty();

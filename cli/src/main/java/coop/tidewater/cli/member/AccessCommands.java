@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,20 +70,40 @@ public final class AccessCommands {
     @Command(name = "revoke", description = "Vote to remove a device's key, a guardian's or an officer's.")
     void revoke(
             @Mixin Voting voting,
+            @Mixin HandOver handOver,
             @Parameters(paramLabel = "PUBLIC-KEY", description = "As 'commons account' shows it.") String key)
             throws IOException {
-        voting.vote(_ -> new Motion.Revoke(PublicKey.fromHex(key)));
+        PublicKey revoked = PublicKey.fromHex(key);
+        voting.vote(session -> {
+            prepareRemoval(
+                    voting,
+                    handOver,
+                    session,
+                    keys -> keys.stream().filter(each -> !each.equals(revoked)).toList());
+            return new Motion.Revoke(revoked);
+        });
     }
 
     @Command(
             name = "recover",
             description = "Vote that one key replaces all others. Take it only from the owner, face to face.")
     void recover(
-            @Mixin Voting voting, @Parameters(paramLabel = "KEY", description = KeyCommands.DEVICE_HELP) String key)
+            @Mixin Voting voting, @Mixin HandOver handOver, @Parameters(paramLabel = "KEY", description = KeyCommands.DEVICE_HELP) String key)
             throws IOException {
         long ward = voting.ward();
         NewKey newKey = voting.acting().wallet().keyFor(ward, key);
-        voting.cast(_ -> new Operation.Recover(ward, newKey));
+        voting.cast(session -> {
+            prepareRemoval(voting, handOver, session, _ -> List.of(newKey.key()));
+            return new Operation.Recover(ward, newKey);
+        });
+    }
+
+    /** A guardian or an officer has none of the account's keys, so cannot tell what they open. */
+    private static void prepareRemoval(
+            Voting voting, HandOver handOver, Session session, UnaryOperator<List<PublicKey>> change) {
+        if (!voting.isDryRun() && voting.ward() == voting.acting().signersAccount()) {
+            handOver.prepare(voting.acting(), session, change, "removed");
+        }
     }
 
     @Command(

@@ -2,15 +2,19 @@ package coop.tidewater.cli.member;
 
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Member;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,18 +81,44 @@ public final class KeyCommands {
     @Command(
             name = "add",
             description = "Let another device act for your account. 'commons access revoke' removes one.")
-    void add(@Mixin Acting acting, @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
+    void add(
+            @Mixin Acting acting,
+            @Mixin HandOver handOver,
+            @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
             throws IOException {
         long account = acting.signersAccount();
         NewKey added = acting.wallet().keyFor(account, key);
         acting.perform(
                 session -> {
-                    if (acting.sends()) {
-                        session.handOver(acting.key(), added.key());
-                    }
+                    handOver.prepare(
+                            acting,
+                            session,
+                            keys -> Stream.concat(keys.stream(), Stream.of(added.key())).toList(),
+                            "added");
                     return new Operation.AddKey(added);
                 },
                 _ -> acting.linkIfHere(key, account));
+    }
+
+    @Command(
+            name = "hand-over",
+            description = "Let your account's other keys read all the closed spaces and sealed references that this one can.")
+    void handOver(@Mixin Acting acting) throws IOException {
+        acting.requirePlain("a hand-over");
+        try (Session session = acting.open()) {
+            PublicKey own = acting.key().secret().publicKey();
+            Access access = session.access(acting.signersAccount());
+            boolean isDone = true;
+            for (PublicKey other : access.keys()) {
+                if (!other.equals(own) && access.keeps(other)) {
+                    isDone &= session.handOver(acting.key(), other);
+                }
+            }
+            if (!isDone) {
+                throw new CommandException("not all was handed over. Repeat the command later or with another --node");
+            }
+            acting.home().say("Your other keys read all that this one can.");
+        }
     }
 
     @Command(
@@ -97,13 +127,9 @@ public final class KeyCommands {
                     "Replace your key by a new one. The old one stops working. Other keys and monthly payments stay, even a thief's: against a thief, use 'commons access recover'.")
     void rotate(
             @Mixin Acting acting,
-            @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key,
-            @Option(
-                            names = "--leave-behind",
-                            description =
-                                    "Replace it even if the new key cannot be given all your closed spaces and sealed references.")
-                    boolean leavesBehind)
+            @Mixin HandOver handOver,
+            @Parameters(paramLabel = "KEY", description = DEVICE_HELP) String key)
             throws IOException {
-        new Rotation(acting, key, acting.wallet().keyFor(acting.signersAccount(), key), leavesBehind).perform();
+        new Rotation(acting, key, acting.wallet().keyFor(acting.signersAccount(), key), handOver).perform();
     }
 }

@@ -7,6 +7,7 @@ import coop.tidewater.client.Cards;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.PublicKey;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletionException;
  *
  * @param name as it was typed, which may be that of a key in the folder
  */
-record Rotation(Acting acting, String name, NewKey next, boolean leavesBehind) {
+record Rotation(Acting acting, String name, NewKey next, HandOver handOver) {
     void perform() throws IOException {
         long account = acting.signersAccount();
         try {
@@ -45,14 +46,13 @@ record Rotation(Acting acting, String name, NewKey next, boolean leavesBehind) {
             if (acting.wallet().hasKey(name)) {
                 session.client().readAs(account, acting.wallet().key(name).secret());
             }
-        } else if (acting.sends()) {
-            // A key that is not the account's is told so, and not that its hand-over has failed.
-            session.client().member(account, acting.key().secret()).join();
-            if (!session.handOver(acting.key(), next.key()) && !leavesBehind) {
-                throw new CommandException(
-                        "your key was NOT replaced, since the new one would lose some of what it can read."
-                                + " Repeat the command later or with another --node. If the key cannot wait, add --leave-behind");
-            }
+        } else {
+            PublicKey old = acting.key().secret().publicKey();
+            handOver.prepare(
+                    acting,
+                    session,
+                    keys -> keys.stream().map(key -> key.equals(old) ? next.key() : key).toList(),
+                    "replaced");
         }
         return new Operation.RotateKey(next);
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.client.closed;
 
+import coop.tidewater.client.KeyChange;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.closed.KeyNote.Ask;
 import coop.tidewater.client.closed.KeyNote.Grant;
@@ -195,14 +196,32 @@ public final class ClosedSpace {
     }
 
     /**
-     * Gives another key of this account all that this one can read. Do it before a rotation: there may be no other member to ask. If no node
-     * gives some note, it hands over the rest, and then throws.
+     * Gives another key of this account all that this one can read and that one lacks. There may be no other member to ask. If no node gives
+     * some note, it hands over the rest, and then throws.
      */
     public void handOver(PublicKey next) {
         Secrecy secrecy = secrecy();
         KeyLog given = log.withoutTheUnavailable();
-        grant(given, secrecy, new Holder(own.account(), next), KeyLog.epochsAmong(given.back(secrecy)), _ -> true);
+        var heir = new Holder(own.account(), next);
+        Set<Long> held = given.addressedTo(secrecy, heir);
+        grant(
+                given,
+                secrecy,
+                heir,
+                KeyLog.epochsAmong(given.back(secrecy)).filter(epoch -> !held.contains(epoch)),
+                _ -> true);
         given.requireAllGiven();
+    }
+
+    /** Whether some posts open for one of this account's keys that leave, and for none that stays. It throws if no node gives some note. */
+    public boolean isStrandedBy(KeyChange change) {
+        Secrecy secrecy = secrecy();
+        KeyLog given = log.withoutTheUnavailable();
+        var lost = new HashSet<Long>();
+        change.leaving().forEach(key -> lost.addAll(given.addressedTo(secrecy, new Holder(own.account(), key))));
+        change.staying().forEach(key -> lost.removeAll(given.addressedTo(secrecy, new Holder(own.account(), key))));
+        given.requireAllGiven();
+        return !lost.isEmpty();
     }
 
     public boolean isMember() {

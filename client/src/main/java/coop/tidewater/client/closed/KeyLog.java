@@ -136,6 +136,24 @@ final class KeyLog {
         return secrecy.showsPast() || groupOf(epoch, account).isPresent();
     }
 
+    /** The key epochs whose secrets the notes say were given to that device. */
+    Set<Long> addressedTo(Secrecy secrecy, Holder holder) {
+        var given = new HashSet<Long>();
+        // A note passes on only earlier secrets, so one pass from the newest finds all.
+        back(secrecy).forEachOrdered(entry -> {
+            entry.as(Grant.class)
+                    .filter(grant -> grant.device().equals(holder.key()))
+                    .ifPresent(grant -> given.addAll(grant.epochs()));
+            groupOf(entry.post(), holder.account())
+                    .filter(group -> group.devices().contains(holder.device()))
+                    .ifPresent(_ -> given.add(entry.post()));
+            entry.as(KeyEpoch.class)
+                    .filter(_ -> given.contains(entry.post()))
+                    .ifPresent(epoch -> given.addAll(epoch.past()));
+        });
+        return given;
+    }
+
     Optional<byte[]> secretOf(Group group) {
         return envelopes.unwrap(group, group.devices().indexOf(own.device()), ownKeys);
     }

@@ -75,6 +75,11 @@ public record ReferenceEnvelope(List<Wrap> wraps, byte[] ciphertext) {
                 .findFirst();
     }
 
+    /** By the envelope's own word. */
+    public boolean isAddressedTo(PublicKey device) {
+        return wraps.stream().anyMatch(wrap -> Arrays.equals(wrap.hint, hintOf(device)));
+    }
+
     public Optional<byte[]> open(Hash context, byte[] secret) {
         return crypt(Cipher.DECRYPT_MODE, context, secret, ciphertext);
     }

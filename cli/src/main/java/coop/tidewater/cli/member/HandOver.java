@@ -1,0 +1,97 @@
+package coop.tidewater.cli.member;
+
+import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.Cards;
+import coop.tidewater.client.KeyChange;
+import coop.tidewater.client.SealedReferences;
+import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.protocol.crypto.PublicKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import picocli.CommandLine.Option;
+
+/** What comes before any change of the signer's own keys, so that the account goes on reading its closed spaces and sealed references. */
+final class HandOver {
+    private static final String WAY_OUT = " If the key cannot wait, add --leave-behind";
+
+    @Option(
+            names = "--leave-behind",
+            description = "Go on even if your keys then do not open all your closed spaces and sealed references.")
+    private boolean leavesBehind;
+
+    /**
+     * Gives a new key all that the signer's can read, and every key that stays if the signer's leaves. It fails if that cannot be done, or if
+     * only another key that leaves opens something.
+     *
+     * @param change gives the account's keys afterwards
+     * @param deed as in "the key was NOT removed"
+     */
+    void prepare(Acting acting, Session session, UnaryOperator<List<PublicKey>> change, String deed) {
+        Wallet.Key key = acting.key();
+        PublicKey own = key.secret().publicKey();
+        List<PublicKey> before = acting.sends() ? keysOf(session, acting.signersAccount()) : List.of();
+        if (!before.contains(own)) {
+            return;
+        }
+        List<PublicKey> staying = change.apply(before);
+        boolean isHandedOver = true;
+        for (PublicKey heir : staying) {
+            if (!staying.contains(own) || !before.contains(heir)) {
+                isHandedOver &= session.handOver(key, heir);
+            }
+        }
+        if (leavesBehind) {
+            return;
+        }
+        String refusal = "the key was NOT " + deed + ", since ";
+        String unsure = refusal + "some of what you can read might be lost."
+                + " Repeat the command later or with another --node." + WAY_OUT;
+        if (!isHandedOver) {
+            throw new CommandException(unsure);
+        }
+        List<PublicKey> others = before.stream()
+                .filter(Predicate.not(staying::contains).and(Predicate.not(own::equals)))
+                .toList();
+        try {
+            List<String> lost = others.isEmpty() ? List.of() : stranded(session, key, new KeyChange(others, staying));
+            if (!lost.isEmpty()) {
+                throw new CommandException(refusal + "no key that stays opens " + String.join(", ", lost)
+                        + ". First run 'commons key hand-over' with the key that leaves, or open the page on its device."
+                        + WAY_OUT);
+            }
+        } catch (CompletionException e) {
+            acting.home().warn(Words.explain(e));
+            throw new CommandException(unsure);
+        }
+    }
+
+    private static List<PublicKey> keysOf(Session session, long account) {
+        var now = Cards.of(session.client(), account).join();
+        return now.value()
+                .map(card -> card.accessAt(now.block().timeMillis()).keys())
+                .orElse(List.of());
+    }
+
+    private static List<String> stranded(Session session, Wallet.Key key, KeyChange change) {
+        long account = session.accountOf(key);
+        session.client().readAs(account, key.secret());
+        var lost = new ArrayList<String>();
+        for (long space : ClosedSpace.allOf(session.client(), account)) {
+            if (session.closedSpace(space, key, false).isStrandedBy(change)) {
+                lost.add("some posts of space " + space);
+            }
+        }
+        long references = new SealedReferences(session.client(), account).strandedBy(change);
+        if (references > 0) {
+            lost.add(references + " of your sealed references");
+        }
+        return lost;
+    }
+}

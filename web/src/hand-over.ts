@@ -1,0 +1,37 @@
+/** What a change of an account's keys means for its closed spaces and sealed references, which open only for the keys that they were given to. */
+import type { KeyChange } from "./access.ts";
+import { ClosedSpace } from "./closed/closed-space.ts";
+import type { Trying } from "./failover.ts";
+import type { Member } from "./member.ts";
+import { handOverReferences, strandedReferences } from "./references.ts";
+
+export interface Stranded {
+  /** Closed spaces, some of whose posts would open no more. */
+  readonly spaces: readonly bigint[];
+  readonly references: number;
+}
+
+/**
+ * Gives another key of the account all that the member's can read. It hands over what it can, and throws if that is not all. A repeat sends
+ * only what is still missing.
+ */
+export async function handOver(member: Member, key: Uint8Array, trying: Trying = {}): Promise<void> {
+  const failures: unknown[] = [];
+  const note = (error: unknown) => failures.push(error);
+  await handOverReferences(member, key, trying).catch(note);
+  for (const space of await ClosedSpace.allOf(member, trying)) await space.handOver(key).catch(note);
+  if (failures.length > 0) throw failures[0];
+}
+
+/** What the account could no longer read after that change, if anything. It throws if no node gives what it needs to tell. */
+export async function strandedBy(
+  member: Member,
+  change: KeyChange,
+  trying: Trying = {},
+): Promise<Stranded | undefined> {
+  const spaces = [];
+  for (const space of await ClosedSpace.allOf(member, trying))
+    if (await space.isStrandedBy(change)) spaces.push(space.number);
+  const references = await strandedReferences(member, change, trying);
+  return spaces.length + references > 0 ? { spaces, references } : undefined;
+}
