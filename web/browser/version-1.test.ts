@@ -1,10 +1,6 @@
-import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
 import { expect, test } from "@playwright/test";
-import { parseKeyFile } from "../src/index.ts";
 import { Network } from "./network.ts";
-import { Person } from "./person.ts";
-import { NETWORK, restoreStorage, STORAGE } from "./version-1/storage.ts";
+import { aliceReturns } from "./storage.ts";
 
 const A_DAY_AFTER_THE_CAPTURE = Date.parse("2027-01-09T12:00Z");
 
@@ -13,13 +9,7 @@ test("what version 1's page has stored still opens once its network has moved, a
 }) => {
   const network = new Network(Math.max(A_DAY_AFTER_THE_CAPTURE, Date.now() + 1_000));
   try {
-    execFileSync("tar", ["-xzf", NETWORK, "-C", network.folder]);
-    await network.start(4);
-    const alice = await Person.follow(browser, `${network.urls[0]}/health`, {});
-    const { key } = parseKeyFile(readFileSync(network.keyFile("alice"), "utf8"));
-    const stored = readFileSync(STORAGE, "utf8").replace(/"http:[^"]*"/g, `"${network.urls.join(" ")}"`);
-    await restoreStorage(alice.page, stored, key.revealSeed(), key.publicKey);
-    await alice.page.goto(String(network.urls[0]));
+    const alice = await aliceReturns(browser, network, 1);
 
     await expect(alice.log).toContainText("Saved: Pay 300 credits");
     await expect(alice.log).toContainText("Not done: Pay 20 credits");

@@ -1,15 +1,12 @@
 /**
  * Made the two files beside it, which should never change: a network, and Alice's browser, as version 1 left them.
- * COMMONS=/a/built/checkout/of/b1de3a53/commons npx playwright test --project capture
+ * COMMONS=/a/built/checkout/of/b1de3a53/commons npx playwright test --project=capture version-1
  */
-import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { test } from "../network.ts";
 import { Person } from "../person.ts";
-import { NETWORK, STORAGE, storageOf } from "./storage.ts";
-
-const CENTURY_MILLIS = 36_500 * 86_400_000;
+import { CENTURY_MILLIS, fileOf, packNetwork, storageOf } from "../storage.ts";
 
 test("capture", async ({ browser, network }) => {
   await network.commons("access", "guardians", "alice", "bob", "--as", "carol");
@@ -39,14 +36,6 @@ test("capture", async ({ browser, network }) => {
     await expect(alice.log).toContainText(`Waiting: Pay ${Credits} credits`);
   }
 
-  writeFileSync(STORAGE, await storageOf(alice.page));
-  const anonymous = [
-    "--owner=0",
-    "--group=0",
-    "--exclude=node.log*",
-    "--exclude=archive.log*",
-    "--exclude=pid",
-    "--exclude=LOG*",
-  ];
-  await network.skipDays(0, () => execFileSync("tar", ["-czf", NETWORK, ...anonymous, "-C", network.folder, "."]));
+  writeFileSync(fileOf(1, "storage.json"), await storageOf(alice.page));
+  await packNetwork(network, 1);
 });
