@@ -284,6 +284,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [672](672-closed-spaces.md) Closed spaces: key epochs, groups, and keys that travel as posts
 - [673](673-references-are-not-sealed-yet.md) Why references are not sealed yet
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
+- [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
 - [674](674-a-removed-device-read-on.md) A removed device read a closed space's later posts
 - [675](675-three-faults-of-a-private-door.md) Three faults of a private door
 - [676](676-a-spaces-hash-confirms-its-members.md) A space's hash confirmed a guess at its members

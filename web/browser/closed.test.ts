@@ -7,6 +7,7 @@ import {
   provePossession,
   queries,
   SigningKey,
+  salted,
   strandedBy,
   toHex,
 } from "../src/index.ts";
@@ -190,4 +191,16 @@ test("a device is not removed while it alone opens something, and it hands that 
   await phone.confirm();
   await phone.counted();
   await expectAllToOpen(phone, space);
+});
+
+test("an erased post leaves another member's open page within seconds", async ({ town }) => {
+  const [ann, ben] = [await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createSpace", name: "Hall", open: true });
+  const post = await ann.does({ kind: "post", space, body: salted(Buffer.from("Regretted")) });
+  await ben.does({ kind: "join", space });
+  const bens = await visit(ben, space);
+  await bens.posts.getByText("Regretted").click();
+  await ann.does({ kind: "erase", post });
+  // The page reads all its posts again every 30 s.
+  await expect(bens.posts).toContainText("Erased.", { timeout: 15_000 });
 });

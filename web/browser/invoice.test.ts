@@ -19,12 +19,15 @@ test("an officer finds the treasury in a list and pays an invoice, and a bookkee
     "Check the invoice",
   );
   await anns.confirm();
-  await anns.counted();
+  await expect(anns.log).toContainText(/Vote counted.*only once enough officers have approved/);
   expect((await treasury.state())?.balance).toBe(1_000n);
   await bobs.press("Agree");
   await bobs.confirm();
   await bobs.saved();
   expect((await treasury.state())?.balance).toBe(700n);
+  await expect(anns.log).toContainText("Vote ended");
+  await expect(anns.log).not.toContainText("only once enough officers");
+  await anns.press("Close");
 
   await anns.unfold("Give a bookkeeper an allowance");
   await anns.submit(

@@ -8,10 +8,12 @@ import {
   hasKey,
   isLocked,
   isSameMotion,
+  isSameName,
   type Mandate,
   type Motion,
   mandateCalled,
   nameOf,
+  type Operation,
   type Verdict,
 } from "../src/index.ts";
 import { keyWords, mandateWords, motionWords, refusal, when } from "./words.ts";
@@ -124,4 +126,35 @@ export function standingWords(motion: Motion, access: Access): string {
   }
   const outlook = isOpen(motion, access) ? "It takes effect only if enough others agree." : "The vote on it has ended.";
   return `${goesOnWords(pending, access) ?? outlook}${lock}`;
+}
+
+/** The account on which that action has cast a vote, if it has. */
+export function wardOf(operation: Operation, verdict: Verdict): bigint | undefined {
+  if (operation.kind === "vote" || operation.kind === "recover") return operation.account;
+  if (verdict !== "approved") return undefined;
+  return "treasury" in operation ? operation.treasury : "account" in operation ? operation.account : undefined;
+}
+
+/** Whether what an officer has approved by that action still waits for the others. */
+export function isAwaited(approval: Operation, { votes }: Access): boolean {
+  return votes.some(({ motion }) => {
+    if (approval.kind === "payFrom") {
+      const { recipient, amount, reference = "" } = approval;
+      return (
+        motion.kind === "pay" &&
+        motion.recipient === recipient &&
+        motion.amount === amount &&
+        isSameName(motion.reference, reference)
+      );
+    }
+    if (approval.kind === "changeClaim") {
+      const { change } = approval;
+      return (
+        motion.kind === "claim" &&
+        isSameName(motion.change.name, change.name) &&
+        isSameMotion(motion, { kind: "claim", change: { ...change, name: motion.change.name } })
+      );
+    }
+    return approval.kind === "adoptBylaws" && isSameMotion(motion, { kind: "bylaws", bylaws: approval.bylaws });
+  });
 }

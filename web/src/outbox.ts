@@ -1,15 +1,18 @@
 /** A member's actions, from signing until their fate is proved. */
+import { accessOf, hasKey } from "./access.ts";
 import { Action, actionId, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { namesOnlyOlderThings } from "./numbered.ts";
 import { asSearched, paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
+import { queries } from "./queries.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
 import { otherNamesOf, sealTransfer } from "./references.ts";
 import { type LooksPaid, RentWatch } from "./rent-by-hand.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
+import type { AccountCard } from "./state.ts";
 import { fateOf } from "./statement.ts";
 import { type Collection, sendVolley } from "./volley.ts";
 import { decode, equal, fromHex, toHex } from "./wire.ts";
@@ -25,12 +28,13 @@ export interface OutboxStore extends Notes {
 /**
  * A receipt's verdict says whether the rules allowed the action. One that has `expired` or was `displaced` never happened and never
  * will. `already-used`: its number is used, and no node would say by which action. `withheld`: a rescue has undone it, and it was not
- * sent again, because a number in it may now be that of another account, space, post or poll.
+ * sent again, because a number in it may now be that of another account, space, post or poll. `shut-out`: it can happen no more,
+ * and its key has left the account, so no node shows this client whether it did.
  */
 export type Delivery =
   | { readonly kind: "waiting"; readonly setback?: Setback }
   | { readonly kind: "receipted"; readonly entry: Entry }
-  | { readonly kind: ActionClosed["how"] | "displaced" | "withheld" };
+  | { readonly kind: ActionClosed["how"] | "displaced" | "withheld" | "shut-out" };
 
 export interface Errand {
   readonly id: string;
@@ -83,6 +87,7 @@ export interface Collected {
   readonly fate: Delivery | { readonly kind: "looks paid"; readonly doubt: LooksPaid };
 }
 
+const SHUT_OUT = { kind: "shut-out" } as const;
 const notSent = (error: unknown) => Promise.reject(new NotSent(error));
 const idOf = (action: Action) => toHex(actionId(action));
 const isDone = ({ fate }: Errand) =>
@@ -298,17 +303,41 @@ export class Outbox {
   /** An action that was stored long ago may have been applied, though no node has its receipt at hand any more. */
   async #finalFate(action: Action, onSetback: (setback: Setback) => void): Promise<Delivery> {
     const { client } = this.member;
+    const [stop, { signal: outer }] = [new AbortController(), this.options];
+    const passOn = () => stop.abort(outer?.reason);
+    outer?.throwIfAborted();
+    outer?.addEventListener("abort", passOn);
+    const note = (setback: Setback) => {
+      onSetback(setback);
+      if (setback.reason === "wrong-key")
+        this.#isShutOut(action).then(
+          (is) => is && stop.abort(SHUT_OUT),
+          () => {},
+        );
+    };
     try {
-      const receipt = await client.submit(action, { patienceMillis: Infinity, signal: this.options.signal, onSetback });
+      const receipt = await client.submit(action, { patienceMillis: Infinity, signal: stop.signal, onSetback: note });
       return { kind: "receipted", entry: { action, receipt } };
     } catch (error) {
+      if (error === SHUT_OUT) return SHUT_OUT;
       if (!(error instanceof ActionClosed)) throw error;
       if (error.how === "expired") return { kind: "expired" };
       const fate = await fateOf(client, action, this.options).catch(() => undefined);
       if (fate?.kind === "applied") return { kind: "receipted", entry: fate.entry };
       if (fate?.kind === "displaced") return { kind: "displaced" };
       return { kind: fate?.kind === "lapsed" ? "expired" : "already-used" };
+    } finally {
+      outer?.removeEventListener("abort", passOn);
     }
+  }
+
+  /** Anybody may read a card. It proves the time, and that the key is not the account's. */
+  async #isShutOut({ signer, key, expiry }: Action): Promise<boolean> {
+    const [card] = await this.member.client.readNewest([queries.card(signer)], { patienceMillis: 0 });
+    if (!card?.value || expiry === 0n || card.time <= expiry) return false;
+    return ![key, this.member.key.publicKey].some((each) =>
+      hasKey(accessOf(card.value as AccountCard, card.time), each),
+    );
   }
 
   #forget(id: string): void {

@@ -1,4 +1,4 @@
-import { accessOf, accountName, hasKey, isLocked, MAX_AGE_MILLIS, spendable } from "../../src/index.ts";
+import { accountName, hasKey, isLocked, MAX_AGE_MILLIS, spendable } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { Card, useNow } from "../parts.tsx";
 import { bounceOf, rentsOf } from "../rents.ts";
@@ -6,11 +6,22 @@ import type { Session } from "../session.ts";
 import { credits, figure, setbackWords, span, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 
+const SHUT_OUT = "This device's key is no longer the account's, so it is shown nothing new.";
+
+export const ShutOut = () => (
+  <Card title="This device has been removed" class="narrow">
+    <p role="alert">{SHUT_OUT}</p>
+    <p>
+      Your spaces and keys are on your other devices. To use this one again, remove its key in{" "}
+      <a href="#settings">Settings</a>, and add it anew.
+    </p>
+  </Card>
+);
+
 export function Balance({ session }: { session: Session }) {
   const { record, access } = session;
   const reading = session.passbook.reading.value;
   const denial = session.passbook.denial.value;
-  const isShutOut = denial?.card.value && !hasKey(accessOf(denial.card.value, denial.card.time), session.key.publicKey);
   const now = useNow();
   const age = reading ? Math.max(0, now - Number(reading.time)) : 0;
   const isOld = age > MAX_AGE_MILLIS;
@@ -58,13 +69,7 @@ export function Balance({ session }: { session: Session }) {
         </p>
       )}
       {access && isLocked(access) && <p role="status">{LOCKED}</p>}
-      {denial && (
-        <p role="alert">
-          {isShutOut
-            ? "This device's key is no longer the account's, so it is shown nothing new."
-            : setbackWords(denial.setback)}
-        </p>
-      )}
+      {denial && <p role="alert">{session.isShutOut ? SHUT_OUT : setbackWords(denial.setback)}</p>}
       {!denial && access && !hasKey(access, session.key.publicKey) && (
         <p role="alert">This device's key is no longer the account's, so it can only look.</p>
       )}

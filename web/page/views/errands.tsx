@@ -1,5 +1,5 @@
 import { type Access, accountName, type Entry, type Errand, meaningOf } from "../../src/index.ts";
-import { isInEffect, motionOf, standingWords } from "../access-words.ts";
+import { isAwaited, isInEffect, motionOf, standingWords, wardOf } from "../access-words.ts";
 import { ReceiptButton, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { figure, operationWords, refusal, setbackWords, when } from "../words.ts";
@@ -42,6 +42,12 @@ function report({ action, fate }: Errand, voted: Access | undefined): Report {
         detail:
           "It was not sent again, because an account, space, post or poll that it names may now be another. Check that before you do it again.",
       };
+    case "shut-out":
+      return {
+        tone: "bad",
+        headline: "Not known",
+        detail: `It lapsed at ${when(action.expiry)}, and this device has been removed, so it cannot see whether it was done before then. Look on another device.`,
+      };
     case "already-used":
       return {
         tone: "bad",
@@ -61,8 +67,15 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
   if (outcome.verdict === "already enrolled") {
     return { tone: "good", headline: "Done before", detail: `That code was enrolled already. ${creation(entry)}` };
   }
-  if (outcome.verdict === "approved")
-    return { tone: "waiting", headline: "Vote counted", detail: `${refusal("approved")} ${checked}` };
+  if (outcome.verdict === "approved") {
+    return !voted || isAwaited(operation, voted)
+      ? { tone: "waiting", headline: "Vote counted", detail: `${refusal("approved")} ${checked}` }
+      : {
+          tone: "good",
+          headline: "Vote ended",
+          detail: `It waits no more: enough officers have decided it, or its votes were taken back. The treasury's statement and lists show which. ${checked}`,
+        };
+  }
   if (outcome.verdict !== "done") {
     return {
       tone: "bad",
@@ -90,9 +103,9 @@ function creation({ action, receipt }: Entry): string {
 function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   const { fate, givenUp } = errand;
   const { operation } = errand.action;
-  const isCounted = fate.kind === "receipted" && (operation.kind === "vote" || operation.kind === "recover");
-  const voted = useWatched(async () => (isCounted ? session.readAccess(operation.account) : undefined), [isCounted])
-    .value?.access;
+  const ward = fate.kind === "receipted" ? wardOf(operation, fate.entry.receipt.inclusion.outcome.verdict) : undefined;
+  const voted = useWatched(async () => (ward === undefined ? undefined : session.readAccess(ward)), [ward]).value
+    ?.access;
   const { tone, headline, detail } = report(errand, voted);
   return (
     <div class={`errand is-${tone}`}>

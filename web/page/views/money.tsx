@@ -12,6 +12,14 @@ import { Steward } from "./steward.tsx";
 
 export function Money({ session }: { session: Session }) {
   const { own, isOnlyKey, mustMakeSpare } = session;
+  if (session.isShutOut) {
+    return (
+      <div class="columns">
+        <Balance session={session} />
+        <Statement session={session} />
+      </div>
+    );
+  }
   return (
     <div class="columns">
       <div>

@@ -28,11 +28,18 @@ interface Props {
   readonly number: bigint;
 }
 
+const postsOnScreen = () =>
+  [...document.querySelectorAll<HTMLElement>("[data-post]")].flatMap((element) => {
+    const { top, bottom } = element.getBoundingClientRect();
+    return bottom > 0 && top < innerHeight ? BigInt(element.dataset.post ?? 0) : [];
+  });
+
 export function SpaceView({ session, number, first }: Props & { first: bigint | undefined }) {
   const answered = useSignal<bigint | undefined>(undefined);
   const thread = useMemo(() => new Thread(session, number, first), [number]);
   useEvery(POLL_MILLIS, () => thread.refresh());
   useEvery(POLL_MILLIS, () => thread.tend());
+  useEvery(POLL_MILLIS, () => thread.reread(postsOnScreen()));
   useEvery(REREAD_MILLIS, () => thread.reread(), [session.receipts]);
 
   const lookUp = async () => ({ listing: await listingOf(session, number, session.account) });
@@ -50,6 +57,7 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
   const role = listing?.isBan === false ? "invited" : session.record?.roles.find((each) => each.space === number)?.role;
   const [isIn, moderates] = [role !== undefined && role !== "invited", role === "admin" || role === "moderator"];
   const post = async (field: Fields) => {
+    if (!field("body")) throw new RangeError("Write something first.");
     const text = answered.value === undefined ? field("body") : answerTo(answered.value, field("body"));
     const isSent = (await thread.post(new TextEncoder().encode(text))) !== false;
     if (isSent) answered.value = undefined;
@@ -147,12 +155,15 @@ function PostView({
   const { answers, text } = parseAnswer(new TextDecoder().decode(post.text));
   const erase = () => ({
     title: "Erase this post?",
-    says: [<Words key="post" text={text} />, "It is erased at once, for everyone, and cannot be brought back."],
+    says: [
+      <Words key="post" text={text} />,
+      "The nodes erase it at once, and it cannot be brought back. A page that is left open shows it until its reader next looks.",
+    ],
     button: "Erase it",
     act: async () => session.outbox.send((await session.connection.read(queries.erasure(post.number))).value),
   });
   return (
-    <li>
+    <li data-post={String(post.number)}>
       <small>
         <strong>
           <Who session={session} account={author} />

@@ -71,7 +71,11 @@ function OwnSpaces({ session }: { session: Session }) {
   }, [numbers.join()]);
   return (
     <Card title="Your spaces">
-      {roles.length === 0 && <p class="faint">You are in no space yet. Look for your co-op's by its name.</p>}
+      {roles.length === 0 && (
+        <p class="faint">
+          {session.record ? "You are in no space yet. Look for your co-op's by its name." : "Looking…"}
+        </p>
+      )}
       <ul class="lines">
         {roles.map(({ space: number, role }) => (
           <Line key={String(number)} number={number} space={spaces.value.get(number)} role={role} />

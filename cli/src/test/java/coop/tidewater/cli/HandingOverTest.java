@@ -63,7 +63,8 @@ class HandingOverTest {
                 assertThat(network.fails(add)).contains("NOT added");
                 network.succeeds(add + " --leave-behind");
             }
-            String revoke = "access revoke " + network.wallet().key("alice").secret().publicKey() + " --as phone";
+            String revoke =
+                    "access revoke " + network.wallet().key("alice").secret().publicKey() + " --as phone";
             String loss = "no key that stays opens some posts of space 1, 1 of your sealed references";
 
             assertThat(network.fails(revoke)).contains(loss);
@@ -90,7 +91,8 @@ class HandingOverTest {
                 network.succeeds("key add phone --leave-behind --as alice --node " + liar.listen());
             }
 
-            network.succeeds("access revoke " + network.wallet().key("alice").secret().publicKey() + " --as alice");
+            network.succeeds(
+                    "access revoke " + network.wallet().key("alice").secret().publicKey() + " --as alice");
 
             keepOnly("phone", network);
             assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");

@@ -88,7 +88,9 @@ public final class AccessCommands {
             name = "recover",
             description = "Vote that one key replaces all others. Take it only from the owner, face to face.")
     void recover(
-            @Mixin Voting voting, @Mixin HandOver handOver, @Parameters(paramLabel = "KEY", description = KeyCommands.DEVICE_HELP) String key)
+            @Mixin Voting voting,
+            @Mixin HandOver handOver,
+            @Parameters(paramLabel = "KEY", description = KeyCommands.DEVICE_HELP) String key)
             throws IOException {
         long ward = voting.ward();
         NewKey newKey = voting.acting().wallet().keyFor(ward, key);

@@ -93,7 +93,8 @@ public final class KeyCommands {
                     handOver.prepare(
                             acting,
                             session,
-                            keys -> Stream.concat(keys.stream(), Stream.of(added.key())).toList(),
+                            keys -> Stream.concat(keys.stream(), Stream.of(added.key()))
+                                    .toList(),
                             "added");
                     return new Operation.AddKey(added);
                 },
@@ -102,7 +103,8 @@ public final class KeyCommands {
 
     @Command(
             name = "hand-over",
-            description = "Let your account's other keys read all the closed spaces and sealed references that this one can.")
+            description =
+                    "Let your account's other keys read all the closed spaces and sealed references that this one can.")
     void handOver(@Mixin Acting acting) throws IOException {
         acting.requirePlain("a hand-over");
         try (Session session = acting.open()) {

@@ -1,7 +1,6 @@
 package coop.tidewater.cli.member;
 
 import coop.tidewater.cli.options.Acting;
-import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.client.Cards;
 import coop.tidewater.client.LedgerException;
@@ -51,7 +50,9 @@ record Rotation(Acting acting, String name, NewKey next, HandOver handOver) {
             handOver.prepare(
                     acting,
                     session,
-                    keys -> keys.stream().map(key -> key.equals(old) ? next.key() : key).toList(),
+                    keys -> keys.stream()
+                            .map(key -> key.equals(old) ? next.key() : key)
+                            .toList(),
                     "replaced");
         }
         return new Operation.RotateKey(next);
