@@ -11,7 +11,7 @@ import type { Sort } from "./tree.ts";
 import { toHex } from "./wire.ts";
 
 const READS_AT_ONCE = 16;
-const ONLY_PAY = new Set<Operation["kind"] | undefined>(["transfer", "sealedTransfer", "payRequest", "collect"]);
+const ONLY_PAY = new Set<Operation["kind"] | undefined>(["transfer", "sealedTransfer", "payRequest", "payDebt", "collect"]);
 
 export type AccountExport = Awaited<ReturnType<typeof exportAccount>>;
 
@@ -43,6 +43,7 @@ export async function exportAccount(client: Client, account: bigint, trying: Try
         dues.offered(),
         dues.owedBy(),
         dues.settled(),
+        dues.paid(),
       ])
     ).flat(),
     tenants: await listOf(sorts.tenants, 0n),

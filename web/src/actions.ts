@@ -4,6 +4,7 @@ import { Bylaws, Destination, Motion } from "./access.ts";
 import { MAX_SEATS, Seat } from "./blocks.ts";
 import { ClaimChange } from "./claims.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
+import { Debt } from "./debt.ts";
 import { NewKey } from "./new-key.ts";
 import { Commitment, ReferenceText } from "./opening.ts";
 import { Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
@@ -208,6 +209,7 @@ const WireOperation = union({
   collectMonth: [36, { ...collection, month: varint }],
   payRequest: [35, { recipient: varint, amount, reference: Reference, made: varint }],
   payFrom: [60, { treasury: varint, recipient: varint, amount, reference: Reference, made: varint, left: varint }],
+  payDebt: [102, { payer: varint, debt: Debt, paid: varint, amount, searched: flag }],
   changeClaim: [100, { account: varint, change: ClaimChange }],
   depart: [101, { account: varint, coop: Destination }],
   drawRoll: [120, { space: varint, roll: optional(varint), accounts: RollPart, isLast: flag }],
@@ -254,11 +256,20 @@ const AnyOperation = mapped<WireOperation, Operation>(
 
 export type PayBatch = Operation & { kind: "payBatch" };
 
+export type PayDebt = Operation & { kind: "payDebt" };
+
 export const Operation = where(
-  AnyOperation,
-  (operation) => operation.kind !== "payBatch" || isInItsRun(operation),
-  "a batch is not the one that its run has in that place",
+  where(
+    AnyOperation,
+    (operation) => operation.kind !== "payBatch" || isInItsRun(operation),
+    "a batch is not the one that its run has in that place",
+  ),
+  (operation) => operation.kind !== "payDebt" || isWholeIfARequest(operation),
+  "a request is paid whole",
 );
+
+const isWholeIfARequest = ({ debt, paid, amount }: PayDebt) =>
+  debt.kind !== "request" || (whole(paid) === 0n && whole(amount) === whole(debt.amount));
 
 function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
   const batches = BigInt(Math.ceil(Number(run.rows) / BATCH_ROWS));
@@ -269,6 +280,7 @@ function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
 /** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
 export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
   if (operation.kind === "writeRecords") return operation.fee && { ...operation.fee, isIssued: false };
+  if (operation.kind === "payDebt") return { recipient: operation.debt.creditor, amount: operation.amount, isIssued: false };
   const paying = operation.kind === "enact" ? operation.change : operation;
   if (
     paying.kind !== "transfer" &&
@@ -385,6 +397,7 @@ const CLAIM_VERDICTS = [
   "account closed",
   "unseen name",
   "cannot tell",
+  "paid meanwhile",
 ] as const;
 const POLL_AND_RECORD_VERDICTS = [
   "no such roll",

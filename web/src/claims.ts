@@ -10,6 +10,8 @@ const MAX_NAME_BYTES = 64;
 const MAX_PARTY = 2n ** 31n - 2n;
 const LEAST_CODE = 1n << 52n;
 
+/** For so long the ledger keeps a month that has ended, and takes a link. */
+export const KEPT_DAYS = 400n;
 export const [INVOICE, REFUND] = [0n, 1n];
 /** Tells a month of rent from an invoice and a refund of the same name. */
 export const slotOf = (month: bigint) => month + 2n;
@@ -52,11 +54,13 @@ export const claimKey = (party: bigint | undefined, name: string, slot = INVOICE
   slot,
 });
 
+const slotFor = (deed: string) => (deed.startsWith("refund") ? REFUND : INVOICE);
+
 /** `amount` is the claim's, or how much of it is forgiven in all. So no change does more if it is repeated. */
 export const ClaimChange = where(
   where(
     record({
-      deed: choice(["bill", "accept", "decline", "forgive", "refund"]),
+      deed: choice(["bill", "accept", "decline", "forgive", "refund", "refund as searched"]),
       party: plusOne,
       name: Name,
       slot: varint,
@@ -66,7 +70,7 @@ export const ClaimChange = where(
     ({ deed, party, slot, dueDay }) =>
       dueDay <= (deed === "bill" ? LAST_DAY : 0n) &&
       (party === undefined ? deed === "bill" || deed === "forgive" : party <= MAX_PARTY) &&
-      (deed === "forgive" || slot === (deed === "refund" ? REFUND : INVOICE)),
+      (deed === "forgive" || slot === slotFor(deed)),
     "that cannot be done to that claim",
   ),
   ({ deed, name }) =>
@@ -84,14 +88,14 @@ export const changeClaim = (
   ({
     kind: "changeClaim",
     account,
-    change: { deed, party, name, slot: slot ?? (deed === "refund" ? REFUND : INVOICE), amount, dueDay: dueDay ?? 0n },
+    change: { deed, party, name, slot: slot ?? slotFor(deed), amount, dueDay: dueDay ?? 0n },
   }) as const;
 
 /** As a request's `made`, it has the request pay a claim or nothing. The debtor needs no secret. */
 export const claimCode = (debtor: bigint | undefined, secret = 0n) =>
   LEAST_CODE + (secret << 32n) + (debtor === undefined ? 0n : whole(debtor) + 1n);
 
-export function claimCodeIn(made = 0n): { readonly debtor: bigint | undefined } | undefined {
-  const debtor = BigInt.asUintN(32, whole(made)) - 1n;
-  return whole(made) / LEAST_CODE === 1n ? { debtor: debtor < 0n ? undefined : debtor } : undefined;
+export function claimCodeIn(made = 0n): { readonly debtor: bigint | undefined; readonly secret: bigint } | undefined {
+  const [debtor, secret] = [BigInt.asUintN(32, whole(made)) - 1n, (whole(made) % LEAST_CODE) >> 32n];
+  return whole(made) / LEAST_CODE === 1n ? { debtor: debtor < 0n ? undefined : debtor, secret } : undefined;
 }

@@ -185,10 +185,14 @@ export class Client {
 
   /** Whether the network has yet to move. Its nodes then know fewer kinds of question. It asks again each time, until it has. */
   async isInVersion1(trying: Trying = {}): Promise<boolean> {
-    const isFirst = () =>
-      this.verifier.knownRosters === 0 || this.verifier.roster(this.verifier.epochId.number).version === 1n;
-    if (isFirst()) await this.readNewest([queries.governance()], trying);
-    return isFirst();
+    return !(await this.hasReached(2n, trying));
+  }
+
+  /** Whether the network runs that version of the protocol, or a later one. It asks again each time, until it does. */
+  async hasReached(version: bigint, trying: Trying = {}): Promise<boolean> {
+    const hasReached = () => (this.verifier.version ?? 0n) >= version;
+    if (!hasReached()) await this.readNewest([queries.governance()], trying);
+    return hasReached();
   }
 
   /** Fails with `Outdated` if no node proves an answer younger than `MAX_AGE_MILLIS`. */

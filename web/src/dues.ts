@@ -1,21 +1,13 @@
 /** What an account is owed and what it owes, proved complete: its claims, and the months of rent that have none yet. */
-import { localMonthOf, type Monthly, openMonths } from "./access.ts";
-import {
-  type Claim,
-  type ClaimKey,
-  changeClaim,
-  claimCode,
-  INVOICE,
-  markOf,
-  REFUND,
-  referenceOf,
-  slotOf,
-} from "./claims.ts";
+import { localMonthOf, type Monthly, monthliesOf, openMonths } from "./access.ts";
+import type { Operation } from "./actions.ts";
+import { paymentOf } from "./book.ts";
+import { type Claim, type ClaimKey, changeClaim, claimCode, INVOICE, markOf, REFUND, slotOf } from "./claims.ts";
+import { type Debt, isSameDebt } from "./debt.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
-import { monthliesOf } from "./rent-by-hand.ts";
 import { CLAIMED_THROUGH, OWED_THROUGH, sorts, type Tenancy } from "./sorts.ts";
 import type { Range, Sort } from "./tree.ts";
 import { MAX_VARINT, toHex, whole } from "./wire.ts";
@@ -46,25 +38,33 @@ export interface Due extends Claim {
   readonly slot: bigint;
   readonly left: bigint;
   readonly month?: bigint;
+  /** A month that has not begun on this device. It can be paid, but is not owed yet, and cannot be collected. */
+  readonly isAhead?: boolean;
   /** The monthly payment of a rent, unless that has ended. */
   readonly mandate?: Terms;
 }
 
 /** What either party sends to have a rent paid under its mandate, if that covers it. */
-export const collectionOfDue = ({ creditor, debtor, left, month, mandate }: Due) =>
-  mandate && debtor !== undefined && left <= mandate.amount
+export const collectionOfDue = ({ creditor, debtor, left, month, mandate, isAhead }: Due) =>
+  mandate && !isAhead && debtor !== undefined && left <= mandate.amount
     ? ({ kind: "collect", payer: debtor, name: mandate.name, recipient: creditor, amount: left, month } as const)
     : undefined;
 
-/** What the debtor sends. A rent's oldest month is paid first. */
-export const paymentOfDue = ({ creditor, debtor, name, secret, left }: Due, amount = left) =>
-  ({
-    kind: "payRequest",
-    recipient: creditor,
-    amount,
-    reference: referenceOf(name),
-    made: claimCode(debtor, secret),
-  }) as const;
+export function debtOf({ kind, creditor, debtor, name, secret, month = 0n }: Due): Debt {
+  if (kind === "rent") return { kind: "month", creditor, name, month };
+  return kind === "refund" ? { kind, creditor, name } : { kind, creditor, name, debtor, secret };
+}
+
+/**
+ * What the debtor sends. The ledger refuses it if anything has been paid of the debt since it was read.
+ * @param payer for an invoice to anybody, or another's
+ */
+export function paymentOfDue(due: Due, amount = due.left, payer = due.debtor): Operation {
+  const { creditor: recipient, name: reference, secret } = due;
+  // Only this older form leaves it open who pays.
+  if (payer === undefined) return { kind: "payRequest", recipient, amount, reference, made: claimCode(undefined, secret) };
+  return paymentOf(payer, debtOf(due), due.paid, amount);
+}
 
 /** What the creditor sends, to forgive so much more. */
 export const forgivenessOf = ({ creditor, debtor, name, slot, forgiven, left }: Due, more = left) =>
@@ -123,25 +123,47 @@ export class Dues {
     return this.#steadily(sorts.debts, () => this.#landlords());
   }
 
+  /** All that it can pay: the invoices that it has not accepted, what it owes, and the next month of each rent that has yet to begin. */
+  async payable(): Promise<Due[]> {
+    const own = await this.#read(queries.account(this.account));
+    const hasRents = monthliesOf(own.value, own.time).some(({ recipient }) => this.#isMeant(recipient));
+    if (!hasRents && !own.value?.tree && !own.value?.extension?.pending) return [];
+    const month = localMonthOf(own.time);
+    // In this order, an invoice that is accepted between the two reads shows in at least one of them.
+    const offered = await this.#combine(sorts.offers, false, new Map(), month);
+    const owed =
+      hasRents || own.value?.extension?.pending
+        ? await this.#steadily(sorts.debts, () => this.#landlords(), true)
+        : await this.#combine(sorts.debts, false, new Map(), month, true);
+    return [...offered.filter((due) => !owed.some((each) => isSameDebt(debtOf(each), debtOf(due)))), ...owed];
+  }
+
+  /** Its debts that have ended under version 4. Strangers can add to them, so name a `party`. */
+  async paid(): Promise<Due[]> {
+    const { time } = await this.#read(queries.card(this.account));
+    if ((this.client.verifier.version ?? 0n) < 4n) return [];
+    return this.#combine(sorts.paid, false, new Map(), localMonthOf(time), true);
+  }
+
   /** The invoices to it that it has not accepted. Anybody can send one. */
   offered(): Promise<Due[]> {
     return this.#steadily(sorts.offers, async () => new Map());
   }
 
-  /** Its invoices, and the refunds to it, that ended in the last 400 days, and perhaps older ones. */
+  /** Its invoices, and the refunds to it, that have ended. */
   settled(): Promise<Due[]> {
     return this.#steadily(sorts.settled, async () => new Map());
   }
 
   /** The rents and the claims are read at different blocks. They fit together for each party whose rents are the same before and after. */
-  async #steadily(sort: Sort<ClaimKey, Claim>, readRents: () => Promise<Rents>): Promise<Due[]> {
+  async #steadily(sort: Sort<ClaimKey, Claim>, readRents: () => Promise<Rents>, looksAhead = false): Promise<Due[]> {
     const month = localMonthOf((await this.#read(queries.account(this.account))).time);
     let [all, rents, wanted] = [[] as Due[], await readRents(), undefined as Set<bigint | undefined> | undefined];
     const isCreditor = sort === sorts.claims || sort === sorts.settled;
     const partyOf = (due: Due) => (isCreditor ? due.debtor : due.creditor);
     for (let reading = 1; wanted?.size !== 0; reading++) {
       const [before, asked] = [rents, wanted];
-      const dues = await this.#combine(sort, isCreditor, before, month);
+      const dues = await this.#combine(sort, isCreditor, before, month, looksAhead);
       const after = reading === MAX_READINGS ? before : await readRents();
       const isAsked = (party: bigint | undefined) => asked?.has(party) ?? true;
       const unsteady = new Set(
@@ -157,7 +179,7 @@ export class Dues {
     );
   }
 
-  async #combine(sort: Sort<ClaimKey, Claim>, isCreditor: boolean, rents: Rents, lastMonth: bigint): Promise<Due[]> {
+  async #combine(sort: Sort<ClaimKey, Claim>, isCreditor: boolean, rents: Rents, lastMonth: bigint, looksAhead = false): Promise<Due[]> {
     const dues = new Map<string, Due>();
     const add = (party: bigint | undefined, slot: bigint, claim: Claim) => {
       const [name, isRent] = [foldName(claim.name), slot > REFUND];
@@ -174,6 +196,7 @@ export class Dues {
         slot,
         left: claim.amount - claim.paid - claim.forgiven,
         month: isRent ? slot - slotOf(0n) : undefined,
+        ...(slot > slotOf(lastMonth) && { isAhead: true }),
         mandate: named.find((terms) => terms.name === claim.name) ?? named.at(-1),
       });
     };
@@ -181,9 +204,10 @@ export class Dues {
     for (const [party, own] of rents) {
       for (const { terms, hasEnded, owedThrough = -1n } of own) {
         const { name, amount, nextMonth, held } = terms;
-        const last = hasEnded ? owedThrough : lastMonth;
+        const coming = nextMonth > lastMonth ? nextMonth : lastMonth + 1n;
+        const last = hasEnded ? owedThrough : looksAhead && !held ? coming : lastMonth;
         // One that is held may be a thief's. Its payer has yet to agree to its later months.
-        const earliest = last + 1n - most;
+        const earliest = (hasEnded ? last : lastMonth) + 1n - most;
         for (let month = nextMonth > earliest ? nextMonth : earliest; month <= last; month++) {
           const day = BigInt(Date.UTC(1970, Number(month)) / DAY_MILLIS);
           add(party, slotOf(month), {
@@ -199,7 +223,7 @@ export class Dues {
       }
     }
     for (const { key, value } of await this.#byClaimKey(sort)) add(key.party, key.slot, value);
-    return [...dues.values()];
+    return [...dues.values()].filter(({ isAhead }) => looksAhead || !isAhead);
   }
 
   async #tenants(): Promise<Rents> {
@@ -283,6 +307,13 @@ export class Dues {
     return this.options.read?.(query) ?? this.client.read(query, this.options);
   }
 }
+
+/** By the newest answers, however old they are, so that a wrong clock stops no payment. */
+export const duesAt = (client: Client, account: bigint, party: bigint | undefined, trying: Trying) =>
+  new Dues(client, account, {
+    party,
+    read: async <T>(query: Query<T>) => (await client.readNewest([query], trying))[0] as Reading<T>,
+  });
 
 const areSame = (some: readonly Rent[] = [], others: readonly Rent[] = []) =>
   some.length === others.length &&

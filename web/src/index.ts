@@ -21,6 +21,7 @@ export {
   type Monthly,
   type Motion,
   mandateCalled,
+  monthliesOf,
   monthOf,
   NO_BOARD,
   nameOf,
@@ -36,6 +37,7 @@ export {
   MAX_POST_BYTES,
   Operation,
   type Outcome,
+  type PayDebt,
   type Role,
   type Row,
   salted,
@@ -50,7 +52,7 @@ export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Open
 export { hasPaidMonth } from "./collected.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export type { Found } from "./discovery.ts";
-export { collectionOfDue, type Due, Dues, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";
+export { collectionOfDue, type Due, Dues, debtOf, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";
 export { invitationsAsCsv, statementAsCsv, statementAsOfx } from "./export.ts";
 export { pause, type Trying } from "./failover.ts";
 export { cursorAfter, type Following, feed } from "./feed.ts";
@@ -93,7 +95,7 @@ export {
   type OutboxStore,
 } from "./outbox.ts";
 export {
-  mistakenRow,
+  rowsBesideDebts,
   PaymentRun,
   type Progress,
   payRun,
@@ -132,8 +134,10 @@ export {
   registerSecret,
   USUAL_REGISTER,
 } from "./register.ts";
-export { earliestFor, LooksLikeRent, LooksPaid, lookalikeOf, type RentTerms } from "./rent-by-hand.ts";
-export { type RequestStatus, requestStatus } from "./requests.ts";
+export { Book, debtOfLink, paymentOf } from "./book.ts";
+export { type Debt, isSameDebt } from "./debt.ts";
+export { LooksLikeRent, LooksPaid, type Meaning, meaningOfPayment, offersAmong } from "./offers.ts";
+export { REPEAT_MILLIS, rowsPaidBefore, rowsThatStandTwice } from "./run-review.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export { type Dialect, type RegisterSheet, registerOfSheet, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";

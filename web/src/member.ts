@@ -1,5 +1,6 @@
 import { accessOf, hasKey } from "./access.ts";
 import { type Action, type Operation, signAction } from "./actions.ts";
+import { inVersion3 } from "./book.ts";
 import type { Client } from "./client.ts";
 import type { Signer } from "./crypto.ts";
 import type { Trying } from "./failover.ts";
@@ -36,7 +37,15 @@ export class Member {
     const isObjection =
       operation.kind === "vote" && operation.motion.kind === "halt" && operation.account === this.account;
     const gap = isObjection ? Number(crypto.getRandomValues(new Uint32Array(1))[0]) >>> 12 : 0;
-    return this.signAs((await this.takeNumbers(gap + 1, trying)) + BigInt(gap), operation);
+    const number = (await this.takeNumbers(gap + 1, trying)) + BigInt(gap);
+    return this.signAs(number, await this.asUnderstood(operation, trying));
+  }
+
+  /** The same operation, unless it pays a debt and the network has yet to vote for version 4. */
+  async asUnderstood(operation: Operation, trying: Trying = {}): Promise<Operation> {
+    return operation.kind === "payDebt" && !(await this.client.hasReached(4n, trying))
+      ? inVersion3(operation, this.account)
+      : operation;
   }
 
   /** Gives the first of so many free numbers, which this object will not give again. */

@@ -38,9 +38,12 @@ export async function paymentOfOldRequest(
   return undefined;
 }
 
+/** Whether `paymentOfOldRequest` searches for a request that was made at that second. */
+export const isOfVersion1 = (made: bigint, verifier: Verifier) => !verifier.hadLeftVersion1Before(made * 1000n - SLACK_MILLIS);
+
 /** What to sign once `paymentOfOldRequest` has been heeded. From version 3 on, the ledger pays an old request in no other form. */
 export function asSearched(request: Operation & { kind: "payRequest" }, verifier: Verifier): Operation {
   const made = BigInt(request.made);
-  const needsTheWord = (verifier.version ?? 0n) >= 3n && !verifier.hadLeftVersion1Before(made * 1000n - SLACK_MILLIS);
+  const needsTheWord = (verifier.version ?? 0n) >= 3n && isOfVersion1(made, verifier);
   return needsTheWord ? { ...request, made: made + SEARCHED } : request;
 }

@@ -4,18 +4,24 @@ import { Action, actionId, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { namesOnlyOlderThings } from "./numbered.ts";
-import { asSearched, paymentOfOldRequest } from "./old-requests.ts";
+import { asSearched, isOfVersion1, paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
 import { queries } from "./queries.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
 import { otherNamesOf, sealTransfer } from "./references.ts";
-import { type LooksPaid, RentWatch } from "./rent-by-hand.ts";
+import { inVersion3 } from "./book.ts";
+import { startOfMonth } from "./calendar.ts";
+import { claimCodeIn } from "./claims.ts";
+import { isSameDebt } from "./debt.ts";
+import { type Due, duesAt, paymentOfDue } from "./dues.ts";
+import { LooksLikeRent, meaningOfPayment } from "./offers.ts";
+import { isSameName } from "./payment-name.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import type { AccountCard } from "./state.ts";
 import { fateOf } from "./statement.ts";
 import { type Collection, sendVolley } from "./volley.ts";
-import { decode, equal, fromHex, toHex } from "./wire.ts";
+import { decode, equal, fromHex, toHex, whole } from "./wire.ts";
 
 /** Where one account's outbox is kept. Several tabs or processes may share it. A change is on the disk when it returns. */
 export interface OutboxStore extends Notes {
@@ -75,7 +81,7 @@ export interface OutboxOptions extends Trying {
 }
 
 export interface Sending {
-  /** Both are meant: a month's rent, and the payment by hand that looks like it. */
+  /** The payment is meant beside what is owed to its payee, a coming month of rent included, and pays none of that. */
   readonly besideRent?: boolean;
   /** Leaves a transfer's reference unsealed. Operators can then read it for ever, and so can a payee's program that has no key. */
   readonly isPublic?: boolean;
@@ -83,8 +89,7 @@ export interface Sending {
 
 export interface Collected {
   readonly rent: Collection;
-  /** One that `looks paid` by hand was not sent. */
-  readonly fate: Delivery | { readonly kind: "looks paid"; readonly doubt: LooksPaid };
+  readonly fate: Delivery;
 }
 
 const SHUT_OUT = { kind: "shut-out" } as const;
@@ -92,6 +97,25 @@ const notSent = (error: unknown) => Promise.reject(new NotSent(error));
 const idOf = (action: Action) => toHex(actionId(action));
 const isDone = ({ fate }: Errand) =>
   fate.kind === "receipted" && fate.entry.receipt.inclusion.outcome.verdict === "done";
+
+/** A payment that names no debt, though its reference may. */
+function byHand(operation: Operation) {
+  if (operation.kind === "transfer" || (operation.kind === "payRequest" && !claimCodeIn(operation.made))) return operation;
+  if (operation.kind !== "payDebt" || operation.debt.kind !== "request") return undefined;
+  return { recipient: operation.debt.creditor, amount: operation.amount, reference: operation.debt.name };
+}
+
+/** What is paid of a debt may have been read anew in between, and the network may have moved. */
+function asksTheSame(stored: Operation, asked: Operation, signer: bigint): boolean {
+  if (stored.kind === "payDebt" && stored.amount === ("amount" in asked ? BigInt(asked.amount) : 0n)) {
+    const { payer, debt } = stored;
+    if (asked.kind === "payDebt") return payer === BigInt(asked.payer) && isSameDebt(debt, asked.debt);
+    if (asked.kind === "transfer" && payer === signer && debt.kind !== "request")
+      return debt.creditor === BigInt(asked.recipient) && isSameName(debt.name, asked.reference ?? "");
+  }
+  const isOlder = stored.kind === "payRequest" && asked.kind === "payDebt" && BigInt(asked.payer) === signer;
+  return equal(Operation.encode(stored), Operation.encode(isOlder ? inVersion3(asked, signer) : asked));
+}
 
 /**
  * Each action is stored before it is sent, and only those same bytes are ever sent again, so neither a crash nor a failing node can
@@ -104,7 +128,6 @@ export class Outbox {
   /** What the store could not take a note of, as on a full disk. */
   readonly #unfiled = new Map<string, Entry>();
   readonly #receipts: ReceiptBook;
-  readonly #rents: RentWatch;
 
   constructor(
     private readonly member: Member,
@@ -112,7 +135,6 @@ export class Outbox {
     private readonly options: OutboxOptions = {},
   ) {
     this.#receipts = new ReceiptBook(member.client, store);
-    this.#rents = new RentWatch(member, options);
   }
 
   get errands(): readonly Errand[] {
@@ -138,14 +160,9 @@ export class Outbox {
     return Promise.all(deliveries);
   }
 
-  /** The last equal transfer that went through this outbox. */
-  lastPaid(operation: Operation): Promise<Paid | undefined> {
-    return this.#receipts.lastPaid(operation);
-  }
-
-  /** Those of the collections that may have been paid by hand, and that only `besideRent` sends. */
-  doubtsOf(all: readonly Collection[]): Promise<Map<Collection, LooksPaid>> {
-    return this.#rents.doubtsOf(all);
+  /** The last equal transfer, or equal part of a debt, that went through this outbox. */
+  async lastPaid(operation: Operation): Promise<Paid | undefined> {
+    return this.#receipts.lastPaid(await this.member.asUnderstood(operation, this.options), this.member.account);
   }
 
   /** Sends, and waits for the action's fate. */
@@ -154,28 +171,28 @@ export class Outbox {
   }
 
   /**
-   * Returns once the action is on its way. It seals a transfer's reference, unless that `hasPublicName`.
-   * @param after the equal transfer that the member has been shown, and after which they mean another
+   * Returns once the action is on its way. A transfer whose reference names one debt is sent as a payment of that. Any other's reference is
+   * sealed, unless it `hasPublicName`.
+   * @param after the equal payment that the member has been shown, and after which they mean another
    */
   async send(
-    operation: Operation,
+    asked: Operation,
     after?: Paid,
     { besideRent, isPublic }: Sending = {},
   ): Promise<{ readonly settled: Promise<Errand> }> {
-    await this.#requireNew(operation, after);
-    if (operation.kind === "payRequest") {
-      const { client, account } = this.member;
-      const paid = await paymentOfOldRequest(client, account, operation, this.options).catch(notSent);
-      if (paid && paid.position !== after?.position) throw new AlreadyPaid(paid);
-    }
-    const doubt = besideRent ? undefined : await this.#rents.doubtOf(operation).catch((error) => new NotSent(error));
-    if (doubt) throw doubt;
+    const operation = asked.kind === "payDebt" ? await this.member.asUnderstood(asked, this.options).catch(notSent) : asked;
+    await this.#requireNotWaiting(operation);
+    const due = await this.#debtMeant(operation, besideRent).catch(async (error) => {
+      await this.#requireNew(operation, after);
+      throw error instanceof LooksLikeRent ? error : new NotSent(error);
+    });
+    await this.#requireNew(operation, after, due);
+    const plain = due && "amount" in operation ? paymentOfDue(due, whole(operation.amount)) : await this.#searched(operation, after);
     for (const action of this.stored()) this.member.reserve(action);
-    const plain = operation.kind === "payRequest" ? asSearched(operation, this.member.client.verifier) : operation;
     const signed = isPublic ? plain : await this.#sealedUnlessAName(plain).catch(notSent);
     const action = await this.member.sign(signed, this.options).catch(notSent);
     // Signing waits for a node, and meanwhile another tab or process may have done the same.
-    await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after));
+    await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after, due));
     // A refusal stays until it is dismissed. It may have come only now.
     for (const { id } of this.errands.filter(isDone)) this.#forget(id);
     return { settled: this.#deliver(action) };
@@ -187,7 +204,7 @@ export class Outbox {
    */
   async collect(
     all: readonly Collection[],
-    { besideRent }: Sending = {},
+    _: Sending = {},
     onEach?: (one: Collected) => void,
   ): Promise<Collected[]> {
     const results: Collected[] = [];
@@ -195,12 +212,10 @@ export class Outbox {
       results.push(one);
       onEach?.(one);
     };
-    const doubts = besideRent ? new Map<Collection, LooksPaid>() : await this.#rents.doubtsOf(all);
-    for (const [rent, doubt] of doubts) tell({ rent, fate: { kind: "looks paid", doubt } });
     for (const action of this.stored()) this.member.reserve(action);
     await sendVolley(
       this.member,
-      all.filter((rent) => !doubts.has(rent)),
+      all,
       async (rent, action, answer) =>
         tell({
           rent,
@@ -231,11 +246,43 @@ export class Outbox {
     return sealTransfer(this.member, operation, opening, otherNames, this.options);
   }
 
-  async #requireNew(operation: Operation, after: Paid | undefined): Promise<void> {
+  /** The one debt that a transfer's reference names. It throws if the payer should choose one. */
+  async #debtMeant(operation: Operation, besideRent = false): Promise<Due | undefined> {
+    const { client, account } = this.member;
+    const payment = operation.kind === "payDebt" && whole(operation.payer) !== account ? undefined : byHand(operation);
+    if (!payment || (besideRent && (operation.kind !== "transfer" || !payment.reference))) return undefined;
+    const payable = await duesAt(client, account, whole(payment.recipient), this.options).payable();
+    const meaning = meaningOfPayment(payable, { ...payment, amount: whole(payment.amount) });
+    if (meaning.kind === "ask" && !besideRent) throw new LooksLikeRent(meaning.offers);
+    const isNamed = meaning.kind === "debt" && operation.kind === "transfer" && (client.verifier.version ?? 0n) >= 4n;
+    return isNamed ? meaning.due : undefined;
+  }
+
+  /** For a request that version 1 may have paid, of which only the statement tells. */
+  async #searched(operation: Operation, after: Paid | undefined): Promise<Operation> {
+    const { client, account } = this.member;
+    const isLink = operation.kind === "payDebt" && operation.debt.kind === "request" && whole(operation.payer) === account;
+    const request = isLink ? inVersion3(operation, account) : operation;
+    if (request.kind !== "payRequest") return operation;
+    const paid = await paymentOfOldRequest(client, account, request, this.options).catch(notSent);
+    if (paid && paid.position !== after?.position) throw new AlreadyPaid(paid);
+    if (operation.kind !== "payDebt") return asSearched(request, client.verifier);
+    return isOfVersion1(whole(request.made), client.verifier) ? { ...operation, searched: true } : operation;
+  }
+
+  /** @param due what a transfer would pay. An equal payment from before that month began was for another */
+  async #requireNew(operation: Operation, after: Paid | undefined, due?: Due): Promise<void> {
+    await this.#requireNotWaiting(operation);
+    const since = due?.month === undefined ? 0n : startOfMonth(due.month);
+    const earlier = await this.#receipts.lastPaid(operation, this.member.account);
+    if (earlier && earlier.time >= since && earlier.position !== after?.position) throw new AlreadyPaid(earlier);
+  }
+
+  async #requireNotWaiting(operation: Operation): Promise<void> {
     const resent = this.errands.filter(({ givenUp }) => givenUp).map(({ action }) => action);
     for (const action of [...this.stored(), ...resent]) {
       const meant = meaningOf(action.operation, await this.#receipts.openingOf(action.operation));
-      if (!equal(Operation.encode(meant), Operation.encode(operation))) continue;
+      if (!asksTheSame(meant, operation, this.member.account)) continue;
       await this.#fileLate(idOf(action)).catch(notSent);
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
@@ -244,8 +291,6 @@ export class Outbox {
       this.#deliver(action);
       throw new AlreadyWaiting(action);
     }
-    const earlier = await this.lastPaid(operation);
-    if (earlier && earlier.position !== after?.position) throw new AlreadyPaid(earlier);
   }
 
   async #fileLate(id: string): Promise<void> {

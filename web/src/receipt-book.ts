@@ -1,6 +1,8 @@
 /** What an outbox remembers of the actions that were done. */
 
 import { Operation } from "./actions.ts";
+import { inVersion3, paymentOf } from "./book.ts";
+import { foldName } from "./payment-name.ts";
 import { CertifiedHeader } from "./blocks.ts";
 import { claimCodeIn } from "./claims.ts";
 import type { Client } from "./client.ts";
@@ -38,10 +40,10 @@ export class ReceiptBook {
     const { inclusion, block } = entry.receipt;
     const operation = meaningOf(entry.action.operation, await this.openingOf(entry.action.operation));
     if (inclusion.outcome.verdict !== "done") return;
-    if (addsUp(operation)) {
+    for (const name of namesOf(operation, entry.action.signer)) {
       const paid = `${inclusion.position} ${block.header.time} ${toHex(CertifiedHeader.encode(block))}`;
       // By time, since positions are used again after a rescue.
-      await this.notes.updateNote(nameOf(operation), (before) =>
+      await this.notes.updateNote(name, (before) =>
         before && paidIn(before).time > block.header.time ? before : paid,
       );
     }
@@ -63,8 +65,17 @@ export class ReceiptBook {
     return note ? decode(Opening, fromHex(note)) : undefined;
   }
 
-  async lastPaid(operation: Operation): Promise<Paid | undefined> {
-    const note = addsUp(operation) && (await this.notes.note(nameOf(operation)));
+  async lastPaid(operation: Operation, signer = -1n): Promise<Paid | undefined> {
+    const own = await this.#paidUnder(namesOf(operation, signer)[0]);
+    const asPart =
+      operation.kind === "transfer" && operation.reference
+        ? await this.#paidUnder(nameByHand(operation.recipient, operation.amount, operation.reference))
+        : undefined;
+    return asPart && (!own || asPart.time > own.time) ? asPart : own;
+  }
+
+  async #paidUnder(name: string | undefined): Promise<Paid | undefined> {
+    const note = name && (await this.notes.note(name));
     if (!note) return undefined;
     const { position, time, block } = paidIn(note);
     return block && this.client.isGivenUp(block) ? undefined : { position, time };
@@ -143,6 +154,23 @@ const addsUp = (operation: Operation) =>
     !operation.writes.some(({ kind }) => kind === "put")) ||
   (operation.kind === "payRequest" && claimCodeIn(operation.made) !== undefined);
 const nameOf = (operation: Operation) => toHex(Operation.encode(operation));
+
+/**
+ * Under which a payment is remembered, its own name first. A program that is run again reads a debt anew, and would pay an equal part on top of
+ * its first. So a part is known without what was paid before it, and as the transfer that it may have been asked for as.
+ */
+function namesOf(operation: Operation, signer: bigint): string[] {
+  if (operation.kind !== "payDebt") return addsUp(operation) ? [nameOf(operation)] : [];
+  const { payer, debt, amount } = operation;
+  if (debt.kind === "request" || BigInt(payer) !== signer) return [];
+  // Version 3 has left its notes in its own form, which names no month.
+  const part = debt.kind === "month" ? paymentOf(payer, debt, 0n, amount) : inVersion3(operation, signer);
+  return [nameOf(part), nameByHand(debt.creditor, amount, debt.name)];
+}
+
+/** However it is spelt. */
+const nameByHand = (creditor: bigint, amount: bigint, name: string) => `by-hand ${creditor} ${amount} ${foldName(name)}`;
+
 const wordsOf = (note = "") => note.split(" ").filter(Boolean);
 
 /** Version 1 kept no block. */

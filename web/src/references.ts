@@ -1,23 +1,23 @@
 /** Sealing a transfer's reference, and passing old ones on. An `Outbox` seals by itself, and `statement` opens. */
-import { accessOf, type KeyChange } from "./access.ts";
+import { accessOf, type KeyChange, monthliesOf, openMonths } from "./access.ts";
 import { MAX_OTHER_NAMES, type Operation, salted } from "./actions.ts";
-import { markOf } from "./claims.ts";
+import { KEPT_DAYS, markOf } from "./claims.ts";
 import type { Client } from "./client.ts";
 import { hasSettledName, settledNamesOf } from "./collected.ts";
-import { Dues } from "./dues.ts";
+import { duesAt } from "./dues.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { commitmentOf, MAX_OPENING_BYTES, Opening, sealedReferenceIn } from "./opening.ts";
-import { foldName } from "./payment-name.ts";
+import { foldName, isSameName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { contextOf, sealEnvelope } from "./reference-envelope.ts";
 import { type Held, ReferenceReader, SECRETS_PER_SHARE, SharedSecrets, type Unsealed } from "./reference-reader.ts";
-import { monthliesOf } from "./rent-by-hand.ts";
 import type { Account } from "./state.ts";
 import { rowsBefore } from "./statement.ts";
 import { fromHex, MAX_VARINT, toHex } from "./wire.ts";
 
-/** An invoice that is paid has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
+const DAY_MILLIS = 86_400_000n;
+/** An invoice that was paid before version 4 has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
 const SEARCHED_LINES = 1_000;
 
 const NOT_ALL_GIVEN = "some references were given by no node";
@@ -41,9 +41,15 @@ export async function otherNamesOf(
   const { value: own, time } = await newest(client, queries.account(account), trying);
   if (!own || client.verifier.roster(client.verifier.epochId.number).version === 1n) return undefined;
   const names = monthliesOf(own, time).flatMap((rent) => (rent.recipient === recipient ? rent.name : []));
-  const dues = new Dues(client, account, { party: recipient, read: (query) => newest(client, query, trying) });
+  const dues = duesAt(client, account, recipient, trying);
   // In this order, an invoice that is accepted meanwhile is in one of the lists.
   if (own.tree) for (const { name } of [...(await dues.offered()), ...(await dues.owedBy())]) names.push(name);
+  const ended = own.tree ? (await dues.paid()).filter(({ consent }) => consent !== "declined") : [];
+  const endedNames = ended.filter(({ month }) => month === undefined || month >= (openMonths(time)[0] as bigint));
+  if (endedNames.some(({ name }) => isSameName(name, transfer.reference ?? ""))) return undefined;
+  // There is room for few names, so the ledger asks for an old invoice's only if this has its amount.
+  for (const { name, day, amount } of endedNames)
+    if (amount === BigInt(transfer.amount) || day + KEPT_DAYS >= time / DAY_MILLIS) names.push(name);
   try {
     let searched = 0;
     for await (const rows of rowsBefore(client, account, own, { ...trying, count: BigInt(SEARCHED_LINES) })) {

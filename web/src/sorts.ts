@@ -52,6 +52,8 @@ export const sorts = {
   debts: ofAccount(33, ClaimKey, Claim),
   offers: ofAccount(34, ClaimKey, Claim),
   settled: ofAccount(35, ClaimKey, Claim),
+  /** Its debts that have ended under version 4. Strangers can add to them, so read them by party. */
+  paid: ofAccount(38, ClaimKey, Claim),
   /** A treasury's bylaws. */
   constitution: ofAccount(70, Nothing, Constitution),
   /** Moderators and admins are among them. */
@@ -76,7 +78,8 @@ export const sorts = {
 export const MORE_ROLES = ofAccount(1, Nothing, list(Membership));
 export const SHARED_REFERENCES = byNumber(80, "accounts", KeyNumber);
 export const RUNS = ofAccount(4, fixed(16), RunRecord);
-export const REQUESTS_SUMMARY = ofAccount(5, Nothing, record({ completeFrom: varint, count: varint }));
 export const REQUESTS = ofAccount(6, fixed(8), record({ made: varint, byRow: flag }));
+export const PAID_LINKS = ofAccount(39, record({ mark: fixed(8), made: KeyNumber }), Nothing);
+/** These two are empty from version 4 on. */
 export const OWED_THROUGH = ofAccount(36, ClaimKey, KeyNumber);
 export const CLAIMED_THROUGH = ofAccount(37, ClaimKey, KeyNumber);

@@ -121,11 +121,15 @@ export class Verifier {
     return roster;
   }
 
-  /** As far as it knows. A network that was founded in a later version always had. */
-  hadLeftVersion1Before(time: bigint): boolean {
-    if (!this.#genesis || this.#genesis.roster.version > 1n) return this.#genesis !== undefined;
-    const last = this.#changes.findIndex((_, at) => this.roster(BigInt(at + 1)).version > 1n);
+  /** As far as it knows. A network that was founded in that version or a later one always had. */
+  hadReachedBefore(version: bigint, time: bigint): boolean {
+    if (!this.#genesis || this.#genesis.roster.version >= version) return this.#genesis !== undefined;
+    const last = this.#changes.findIndex((_, at) => this.roster(BigInt(at + 1)).version >= version);
     return last >= 0 && (this.#endOf(last) as Header).time < time;
+  }
+
+  hadLeftVersion1Before(time: bigint): boolean {
+    return this.hadReachedBefore(2n, time);
   }
 
   /** Of the newest epoch that it knows. */

@@ -182,6 +182,7 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
               carrying(access, motion).board.areOfficers === areOfficers,
       );
     case "pay":
+    case "payDebt":
     case "claim":
     case "bylaws":
     case "lapse":
