@@ -7,6 +7,7 @@ import {
   type Forecast,
   hasKey,
   isLocked,
+  isSameDebt,
   isSameMotion,
   isSameName,
   type Mandate,
@@ -100,6 +101,7 @@ export function isInEffect(motion: Motion, access: Access): boolean {
     case "grant":
       return mandateCalled(access, nameOf(motion.mandate)) !== undefined && !isOpen(motion, access);
     case "pay":
+    case "payDebt":
     case "claim":
     case "bylaws":
     case "lapse":
@@ -132,6 +134,7 @@ export function standingWords(motion: Motion, access: Access): string {
 export function wardOf(operation: Operation, verdict: Verdict): bigint | undefined {
   if (operation.kind === "vote" || operation.kind === "recover") return operation.account;
   if (verdict !== "approved") return undefined;
+  if (operation.kind === "payDebt") return operation.payer;
   return "treasury" in operation ? operation.treasury : "account" in operation ? operation.account : undefined;
 }
 
@@ -145,6 +148,12 @@ export function isAwaited(approval: Operation, { votes }: Access): boolean {
         motion.recipient === recipient &&
         motion.amount === amount &&
         isSameName(motion.reference, reference)
+      );
+    }
+    if (approval.kind === "payDebt") {
+      const { debt, paid, amount } = approval;
+      return (
+        motion.kind === "payDebt" && motion.paid === paid && motion.amount === amount && isSameDebt(motion.debt, debt)
       );
     }
     if (approval.kind === "changeClaim") {

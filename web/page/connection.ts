@@ -108,6 +108,11 @@ export class Connection {
     return this.version === 1n;
   }
 
+  /** Whether a payment can name its debt. */
+  get hasDebts(): boolean {
+    return this.version >= 4n;
+  }
+
   get version(): bigint {
     const { verifier } = this.client;
     return verifier.roster(verifier.epochId.number).version;

@@ -11,7 +11,13 @@ import type { Sort } from "./tree.ts";
 import { toHex } from "./wire.ts";
 
 const READS_AT_ONCE = 16;
-const ONLY_PAY = new Set<Operation["kind"] | undefined>(["transfer", "sealedTransfer", "payRequest", "payDebt", "collect"]);
+const ONLY_PAY = new Set<Operation["kind"] | undefined>([
+  "transfer",
+  "sealedTransfer",
+  "payRequest",
+  "payDebt",
+  "collect",
+]);
 
 export type AccountExport = Awaited<ReturnType<typeof exportAccount>>;
 

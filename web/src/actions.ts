@@ -280,7 +280,8 @@ function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
 /** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
 export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
   if (operation.kind === "writeRecords") return operation.fee && { ...operation.fee, isIssued: false };
-  if (operation.kind === "payDebt") return { recipient: operation.debt.creditor, amount: operation.amount, isIssued: false };
+  if (operation.kind === "payDebt")
+    return { recipient: operation.debt.creditor, amount: operation.amount, isIssued: false };
   const paying = operation.kind === "enact" ? operation.change : operation;
   if (
     paying.kind !== "transfer" &&

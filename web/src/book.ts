@@ -1,6 +1,16 @@
 /** How one debt stands, as the ledger would find it for that payer, and the payment of it (PROTOCOL.md, "Debts"). */
 import type { Operation, PayDebt } from "./actions.ts";
-import { type Claim, claimCode, claimCodeIn, claimKey, INVOICE, KEPT_DAYS, REFUND, referenceOf, slotOf } from "./claims.ts";
+import {
+  type Claim,
+  claimCode,
+  claimCodeIn,
+  claimKey,
+  INVOICE,
+  KEPT_DAYS,
+  REFUND,
+  referenceOf,
+  slotOf,
+} from "./claims.ts";
 import type { Client } from "./client.ts";
 import { hash } from "./crypto.ts";
 import type { Debt, Request } from "./debt.ts";
@@ -24,7 +34,12 @@ export const paymentOf = (payer: bigint, debt: Debt, paid: bigint, amount: bigin
 });
 
 /** None for a link that leaves the amount to the payer. That is paid by a transfer. */
-export function debtOfLink({ account: creditor, amount, reference: name = "", made = 0n }: LinkOf<"pay">): Debt | undefined {
+export function debtOfLink({
+  account: creditor,
+  amount,
+  reference: name = "",
+  made = 0n,
+}: LinkOf<"pay">): Debt | undefined {
   const code = claimCodeIn(made);
   if (code) return { kind: "invoice", creditor, name, ...code };
   return amount > 0n ? { kind: "request", creditor, name, amount, made } : undefined;
@@ -44,7 +59,12 @@ export function inVersion3({ payer, debt, amount }: PayDebt, signer: bigint): Op
 /** A hash of its terms. One without a name is known by its time. */
 export function requestMark({ creditor, amount, name, made }: Request): Uint8Array {
   const folded = foldName(name);
-  return hash(varint.encode(creditor), varint.encode(amount), text.encode(folded), varint.encode(folded ? 0n : made)).slice(0, 8);
+  return hash(
+    varint.encode(creditor),
+    varint.encode(amount),
+    text.encode(folded),
+    varint.encode(folded ? 0n : made),
+  ).slice(0, 8);
 }
 
 /** It reads only the payer's own lists. `Dues` gives the open debts, with the months that have no entry. */
@@ -78,7 +98,9 @@ export class Book {
     const isDated = this.isDated(request);
     if (byTerms && (!isDated || byTerms.made >= request.made)) return true;
     const oldest = time / 1000n > KEPT_SECONDS ? time / 1000n - KEPT_SECONDS : 0n;
-    const { value } = await this.#read(queries.entries(PAID_LINKS, this.payer, { mark, made: isDated ? request.made : oldest }, 1));
+    const { value } = await this.#read(
+      queries.entries(PAID_LINKS, this.payer, { mark, made: isDated ? request.made : oldest }, 1),
+    );
     const link = value?.entries[0]?.key;
     return link !== undefined && equal(link.mark, mark) && (!isDated || link.made === request.made);
   }

@@ -23,7 +23,11 @@ export const Debt = union({
   refund: [1, { creditor: varint, name: Name }],
   month: [
     2,
-    { creditor: varint, name: Name, month: where(varint, (month) => month <= LAST_MONTH, "a month is from 1970 to 9999") },
+    {
+      creditor: varint,
+      name: Name,
+      month: where(varint, (month) => month <= LAST_MONTH, "a month is from 1970 to 9999"),
+    },
   ],
   /** What a link asks for. The second at which it was `made` tells it from another on the same terms, unless that is 0. */
   request: [

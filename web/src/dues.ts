@@ -3,8 +3,8 @@ import { localMonthOf, type Monthly, monthliesOf, openMonths } from "./access.ts
 import type { Operation } from "./actions.ts";
 import { paymentOf } from "./book.ts";
 import { type Claim, type ClaimKey, changeClaim, claimCode, INVOICE, markOf, REFUND, slotOf } from "./claims.ts";
-import { type Debt, isSameDebt } from "./debt.ts";
 import type { Client } from "./client.ts";
+import { type Debt, isSameDebt } from "./debt.ts";
 import type { Trying } from "./failover.ts";
 import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
@@ -62,7 +62,8 @@ export function debtOf({ kind, creditor, debtor, name, secret, month = 0n }: Due
 export function paymentOfDue(due: Due, amount = due.left, payer = due.debtor): Operation {
   const { creditor: recipient, name: reference, secret } = due;
   // Only this older form leaves it open who pays.
-  if (payer === undefined) return { kind: "payRequest", recipient, amount, reference, made: claimCode(undefined, secret) };
+  if (payer === undefined)
+    return { kind: "payRequest", recipient, amount, reference, made: claimCode(undefined, secret) };
   return paymentOf(payer, debtOf(due), due.paid, amount);
 }
 
@@ -179,7 +180,13 @@ export class Dues {
     );
   }
 
-  async #combine(sort: Sort<ClaimKey, Claim>, isCreditor: boolean, rents: Rents, lastMonth: bigint, looksAhead = false): Promise<Due[]> {
+  async #combine(
+    sort: Sort<ClaimKey, Claim>,
+    isCreditor: boolean,
+    rents: Rents,
+    lastMonth: bigint,
+    looksAhead = false,
+  ): Promise<Due[]> {
     const dues = new Map<string, Due>();
     const add = (party: bigint | undefined, slot: bigint, claim: Claim) => {
       const [name, isRent] = [foldName(claim.name), slot > REFUND];

@@ -45,12 +45,14 @@ export {
   type Verdict,
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
+export { Book, debtOfLink, inVersion3, paymentOf } from "./book.ts";
 export { dayOf, periodOf, startOfMonth } from "./calendar.ts";
 export { type Claim, type ClaimChange, changeClaim, claimCode, claimCodeIn, claimKey, slotOf } from "./claims.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Opened } from "./closed/closed-space.ts";
 export { hasPaidMonth } from "./collected.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
+export { type Debt, isSameDebt } from "./debt.ts";
 export type { Found } from "./discovery.ts";
 export { collectionOfDue, type Due, Dues, debtOf, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";
 export { invitationsAsCsv, statementAsCsv, statementAsOfx } from "./export.ts";
@@ -81,6 +83,7 @@ export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
+export { LooksLikeRent, LooksPaid, type Meaning, meaningOfPayment, namedAmong, offersAmong } from "./offers.ts";
 export { asSearched, paymentOfOldRequest } from "./old-requests.ts";
 export { type Opening, sealedReferenceIn } from "./opening.ts";
 export {
@@ -95,12 +98,12 @@ export {
   type OutboxStore,
 } from "./outbox.ts";
 export {
-  rowsBesideDebts,
   PaymentRun,
   type Progress,
   payRun,
   progressOf,
   RunRefused,
+  rowsBesideDebts,
   runAsKnown,
   skippedRows,
   unpaidRows,
@@ -134,9 +137,6 @@ export {
   registerSecret,
   USUAL_REGISTER,
 } from "./register.ts";
-export { Book, debtOfLink, paymentOf } from "./book.ts";
-export { type Debt, isSameDebt } from "./debt.ts";
-export { LooksLikeRent, LooksPaid, type Meaning, meaningOfPayment, offersAmong } from "./offers.ts";
 export { REPEAT_MILLIS, rowsPaidBefore, rowsThatStandTwice } from "./run-review.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export { type Dialect, type RegisterSheet, registerOfSheet, rowsOfSheet } from "./sheet.ts";

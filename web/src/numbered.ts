@@ -14,7 +14,19 @@ const RETIRED_ACCOUNTS = 1000n;
 
 /** The fields of operations, at any depth, that hold such numbers. */
 const FIELDS = {
-  accounts: ["account", "accounts", "recipient", "payer", "member", "reader", "treasury", "party", "bookkeeper", "creditor", "debtor"],
+  accounts: [
+    "account",
+    "accounts",
+    "recipient",
+    "payer",
+    "member",
+    "reader",
+    "treasury",
+    "party",
+    "bookkeeper",
+    "creditor",
+    "debtor",
+  ],
   spaces: ["space"],
   posts: ["post"],
   polls: ["poll", "roll", "number"],

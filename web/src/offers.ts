@@ -16,7 +16,9 @@ export type Meaning =
 /** Nothing was sent: the payer owes the payee something that this payment would leave owed. */
 export class LooksLikeRent extends Error {
   constructor(readonly offers: readonly Due[]) {
-    super("nothing was sent, because you owe them something that this does not name: pay one of the `offers`, or send this `besideRent`");
+    super(
+      "nothing was sent, because you owe them something that this does not name: pay one of the `offers`, or send this `besideRent`",
+    );
   }
 }
 
@@ -32,15 +34,21 @@ const inOrder = (one: Due, other: Due) =>
 export const offersAmong = (payable: readonly Due[]) =>
   payable.filter(({ consent }) => consent === "accepted").sort(inOrder);
 
+/** What the ledger would count a payment with that reference for, in its order. */
+export function namedAmong(payable: readonly Due[], reference: string): Due[] {
+  const named = payable.filter(({ name, isAhead }) => !isAhead && isSameName(name, reference)).sort(inOrder);
+  return [named.filter(({ kind }) => kind === "rent"), offersAmong(named)].find(({ length }) => length > 0) ?? named;
+}
+
 /** @param payable all that `Dues.payable` gives for the payee */
 export function meaningOfPayment(
   payable: readonly Due[],
   { amount, reference = "" }: { readonly amount: bigint; readonly reference?: string },
 ): Meaning {
-  const named = payable.filter(({ name, isAhead }) => !isAhead && isSameName(name, reference)).sort(inOrder);
-  const dues = [named.filter(({ kind }) => kind === "rent"), offersAmong(named), named].find(({ length }) => length > 0);
-  const first = dues?.[0];
-  if (first) return first.consent === "accepted" && amount <= first.left ? { kind: "debt", due: first } : { kind: "name", dues };
+  const dues = namedAmong(payable, reference);
+  const [first] = dues;
+  if (first)
+    return first.consent === "accepted" && amount <= first.left ? { kind: "debt", due: first } : { kind: "name", dues };
   const offers = offersAmong(payable);
   return offers.length > 0 ? { kind: "ask", offers } : { kind: "transfer" };
 }

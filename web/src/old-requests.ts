@@ -39,7 +39,8 @@ export async function paymentOfOldRequest(
 }
 
 /** Whether `paymentOfOldRequest` searches for a request that was made at that second. */
-export const isOfVersion1 = (made: bigint, verifier: Verifier) => !verifier.hadLeftVersion1Before(made * 1000n - SLACK_MILLIS);
+export const isOfVersion1 = (made: bigint, verifier: Verifier) =>
+  !verifier.hadLeftVersion1Before(made * 1000n - SLACK_MILLIS);
 
 /** What to sign once `paymentOfOldRequest` has been heeded. From version 3 on, the ledger pays an old request in no other form. */
 export function asSearched(request: Operation & { kind: "payRequest" }, verifier: Verifier): Operation {

@@ -1,22 +1,22 @@
 /** A member's actions, from signing until their fate is proved. */
 import { accessOf, hasKey } from "./access.ts";
 import { Action, actionId, Operation } from "./actions.ts";
-import type { Trying } from "./failover.ts";
-import type { Member } from "./member.ts";
-import { namesOnlyOlderThings } from "./numbered.ts";
-import { asSearched, isOfVersion1, paymentOfOldRequest } from "./old-requests.ts";
-import { newOpening, type Opening } from "./opening.ts";
-import { queries } from "./queries.ts";
-import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
-import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
-import { otherNamesOf, sealTransfer } from "./references.ts";
 import { inVersion3 } from "./book.ts";
 import { startOfMonth } from "./calendar.ts";
 import { claimCodeIn } from "./claims.ts";
 import { isSameDebt } from "./debt.ts";
 import { type Due, duesAt, paymentOfDue } from "./dues.ts";
+import type { Trying } from "./failover.ts";
+import type { Member } from "./member.ts";
+import { namesOnlyOlderThings } from "./numbered.ts";
 import { LooksLikeRent, meaningOfPayment } from "./offers.ts";
+import { asSearched, isOfVersion1, paymentOfOldRequest } from "./old-requests.ts";
+import { newOpening, type Opening } from "./opening.ts";
 import { isSameName } from "./payment-name.ts";
+import { queries } from "./queries.ts";
+import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
+import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
+import { otherNamesOf, sealTransfer } from "./references.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import type { AccountCard } from "./state.ts";
 import { fateOf } from "./statement.ts";
@@ -100,7 +100,8 @@ const isDone = ({ fate }: Errand) =>
 
 /** A payment that names no debt, though its reference may. */
 function byHand(operation: Operation) {
-  if (operation.kind === "transfer" || (operation.kind === "payRequest" && !claimCodeIn(operation.made))) return operation;
+  if (operation.kind === "transfer" || (operation.kind === "payRequest" && !claimCodeIn(operation.made)))
+    return operation;
   if (operation.kind !== "payDebt" || operation.debt.kind !== "request") return undefined;
   return { recipient: operation.debt.creditor, amount: operation.amount, reference: operation.debt.name };
 }
@@ -180,14 +181,18 @@ export class Outbox {
     after?: Paid,
     { besideRent, isPublic }: Sending = {},
   ): Promise<{ readonly settled: Promise<Errand> }> {
-    const operation = asked.kind === "payDebt" ? await this.member.asUnderstood(asked, this.options).catch(notSent) : asked;
+    const operation =
+      asked.kind === "payDebt" ? await this.member.asUnderstood(asked, this.options).catch(notSent) : asked;
     await this.#requireNotWaiting(operation);
     const due = await this.#debtMeant(operation, besideRent).catch(async (error) => {
       await this.#requireNew(operation, after);
       throw error instanceof LooksLikeRent ? error : new NotSent(error);
     });
     await this.#requireNew(operation, after, due);
-    const plain = due && "amount" in operation ? paymentOfDue(due, whole(operation.amount)) : await this.#searched(operation, after);
+    const plain =
+      due && "amount" in operation
+        ? paymentOfDue(due, whole(operation.amount))
+        : await this.#searched(operation, after);
     for (const action of this.stored()) this.member.reserve(action);
     const signed = isPublic ? plain : await this.#sealedUnlessAName(plain).catch(notSent);
     const action = await this.member.sign(signed, this.options).catch(notSent);
@@ -202,11 +207,7 @@ export class Outbox {
    * Makes any number of monthly payments, hundreds at a time, and gives what became of each. The ledger makes each once, so the store
    * keeps none of them, and after any failure it is safe to read what is due and call this again.
    */
-  async collect(
-    all: readonly Collection[],
-    _: Sending = {},
-    onEach?: (one: Collected) => void,
-  ): Promise<Collected[]> {
+  async collect(all: readonly Collection[], _: Sending = {}, onEach?: (one: Collected) => void): Promise<Collected[]> {
     const results: Collected[] = [];
     const tell = (one: Collected) => {
       results.push(one);
@@ -261,7 +262,8 @@ export class Outbox {
   /** For a request that version 1 may have paid, of which only the statement tells. */
   async #searched(operation: Operation, after: Paid | undefined): Promise<Operation> {
     const { client, account } = this.member;
-    const isLink = operation.kind === "payDebt" && operation.debt.kind === "request" && whole(operation.payer) === account;
+    const isLink =
+      operation.kind === "payDebt" && operation.debt.kind === "request" && whole(operation.payer) === account;
     const request = isLink ? inVersion3(operation, account) : operation;
     if (request.kind !== "payRequest") return operation;
     const paid = await paymentOfOldRequest(client, account, request, this.options).catch(notSent);

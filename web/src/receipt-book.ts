@@ -1,14 +1,14 @@
 /** What an outbox remembers of the actions that were done. */
 
 import { Operation } from "./actions.ts";
-import { inVersion3, paymentOf } from "./book.ts";
-import { foldName } from "./payment-name.ts";
 import { CertifiedHeader } from "./blocks.ts";
+import { inVersion3, paymentOf } from "./book.ts";
 import { claimCodeIn } from "./claims.ts";
 import type { Client } from "./client.ts";
 import { labelledHash } from "./crypto.ts";
 import { pause } from "./failover.ts";
 import { commitmentOf, Opening } from "./opening.ts";
+import { foldName } from "./payment-name.ts";
 import { Entry, meaningOf, Receipt } from "./receipts.ts";
 import { decode, fromHex, toHex } from "./wire.ts";
 
@@ -169,7 +169,8 @@ function namesOf(operation: Operation, signer: bigint): string[] {
 }
 
 /** However it is spelt. */
-const nameByHand = (creditor: bigint, amount: bigint, name: string) => `by-hand ${creditor} ${amount} ${foldName(name)}`;
+const nameByHand = (creditor: bigint, amount: bigint, name: string) =>
+  `by-hand ${creditor} ${amount} ${foldName(name)}`;
 
 const wordsOf = (note = "") => note.split(" ").filter(Boolean);
 

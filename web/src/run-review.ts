@@ -32,7 +32,9 @@ export function rowsPaidBefore<P extends Paid>(rows: readonly Row[], paid: reado
   }
   const found = new Map<number, P>();
   for (const [row, { recipient, amount, reference }] of rows.entries()) {
-    const same = recent.get(`${recipient} ${amount}`)?.find((each) => !reference || isSameName(each.reference, reference));
+    const same = recent
+      .get(`${recipient} ${amount}`)
+      ?.find((each) => !reference || isSameName(each.reference, reference));
     if (same) found.set(row, same);
   }
   return found;

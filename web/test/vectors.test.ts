@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Action, actionId, signAction, VERDICTS } from "../src/actions.ts";
 import { Anchor, applyEdit, EpochEdit, Genesis } from "../src/blocks.ts";
+import { requestMark } from "../src/book.ts";
 import {
   foldName,
   Malformed,
@@ -21,7 +22,6 @@ import {
 import { changeOf, LineChain, LinePage, openPage } from "../src/lines.ts";
 import { Question, StateProof } from "../src/queries.ts";
 import type { Coop } from "../src/quotas.ts";
-import { requestMark } from "../src/requests.ts";
 import {
   type Account,
   type AccountCard,
@@ -70,7 +70,9 @@ each("paymentNames", async ({ given }) => foldName(given));
 each("requestMarks", async ({ given }) => {
   const request = decode(Operation, fromHex(given));
   assert(request.kind === "payRequest");
-  return toHex(requestMark(request));
+  return toHex(
+    requestMark({ ...request, kind: "request", creditor: request.recipient, name: request.reference ?? "" }),
+  );
 });
 each("forecasts", async ({ given }) => foreseen(fromHex(given)));
 each("sealedRecords", ({ given, recordKey }) =>

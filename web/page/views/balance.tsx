@@ -1,7 +1,7 @@
-import { accountName, hasKey, isLocked, MAX_AGE_MILLIS, spendable } from "../../src/index.ts";
+import { accountName, hasKey, isLocked, MAX_AGE_MILLIS, monthliesOf, spendable } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { Card, useNow } from "../parts.tsx";
-import { bounceOf, rentsOf } from "../rents.ts";
+import { bounceOf } from "../rents.ts";
 import type { Session } from "../session.ts";
 import { credits, figure, setbackWords, span, when } from "../words.ts";
 import { Who } from "./payee.tsx";
@@ -81,7 +81,7 @@ export function Balance({ session }: { session: Session }) {
 export function News({ session }: { session: Session }) {
   const { arrived, mayBeMore, access, own } = session;
   const lines = session.passbook.rows.value.map(({ line }) => line);
-  const bounces = own ? rentsOf(own.account, own.record, own.time).flatMap((rent) => bounceOf(rent, lines) ?? []) : [];
+  const bounces = own ? monthliesOf(own.record, own.time).flatMap((rent) => bounceOf(rent, lines) ?? []) : [];
   return (
     <div role="status">
       {arrived.value > 0n && (

@@ -7,6 +7,7 @@ import {
   claimCode,
   type Due,
   type Dues,
+  debtOf,
   forgivenessOf,
   isInArrears,
   Operation,
@@ -14,14 +15,14 @@ import {
   toHex,
 } from "../../src/index.ts";
 import { ConfirmedForm, type Question } from "../confirmation.tsx";
-import { amountOf, Field, type Fields, Folded, LongList, useWatched } from "../parts.tsx";
+import { amountOf, Field, type Fields, Folded, LongList, useLoaded, useWatched } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { knownUnit } from "../unit.ts";
 import { claimChangeWords, claimWords, credits, sentence } from "../words.ts";
 import { Code } from "./codes.tsx";
-import { reviewInvoice } from "./invoices.tsx";
+import { reviewTreasurysDebt } from "./invoices.tsx";
 import { PayeeName, payeeOf, Who } from "./payee.tsx";
-import { reviewPayment } from "./payment.tsx";
+import { reviewDue } from "./payment.tsx";
 
 /** A change of the account's tree is seen at once. This is for the turn of a month. */
 const REFRESH_MILLIS = 60_000;
@@ -33,6 +34,7 @@ const CONSEQUENCES: Record<ClaimChange["deed"], string> = {
   decline: "It can then no longer be paid.",
   forgive: "That cannot be undone.",
   refund: "Nothing is paid now. It is then among what you owe.",
+  "refund as searched": "Nothing is paid now. An officer has found no earlier refund of it on the statement.",
 };
 
 export async function reviewClaimChange(session: Session, account: bigint, change: ClaimChange): Promise<Question> {
@@ -48,7 +50,7 @@ export async function reviewClaimChange(session: Session, account: bigint, chang
       CONSEQUENCES[change.deed],
       needsQuorum && `This is your vote as an officer of ${accountName(account)}.`,
     ],
-    button: `Yes, ${change.deed} it`,
+    button: `Yes, ${change.deed.split(" ")[0]} it`,
     act: () => session.outbox.send(operation),
   };
 }
@@ -118,7 +120,8 @@ interface ListProps extends Governed {
   readonly children: (due: Due) => ComponentChildren;
 }
 
-function DueList({ session, account, time, label, note, dues, children }: ListProps) {
+function DueList({ label, note, dues, children, ...party }: ListProps) {
+  const { session, account, time } = party;
   if (dues.length === 0) return null;
   return (
     <>
@@ -133,6 +136,7 @@ function DueList({ session, account, time, label, note, dues, children }: ListPr
                 {other === undefined ? "Whoever has its link" : <Who session={session} account={other} />},{" "}
                 <bdi>{claimWords(due)}</bdi>
                 <small class={isInArrears(due, time) ? "bad" : ""}>{standingOf(due)}</small>
+                {due.creditor === account && <Refunded {...party} due={due} />}
                 <Folded summary="What you can do">{children(due)}</Folded>
               </div>
             </li>
@@ -156,14 +160,20 @@ type DueProps = Governed & { readonly due: Due };
 function PayIt({ due, ...party }: DueProps) {
   const { session, account } = party;
   const review = async (field: Fields) => {
-    const terms = { amount: amountOf(field("part")), reference: due.name, made: claimCode(account, due.secret) };
+    const amount = amountOf(field("part"));
     return account === session.account
-      ? reviewPayment(session, await payeeOf(session, due.creditor), { ...terms, month: due.month })
-      : reviewInvoice(session, account, { ...terms, recipient: due.creditor });
+      ? reviewDue(session, await payeeOf(session, due.creditor), due, amount)
+      : reviewTreasurysDebt(session, account, { debt: debtOf(due), paid: due.paid, amount });
   };
   return (
     <ConfirmedForm button="Pay it" review={review}>
-      <Field label="How much you pay" name="part" numeric initial={knownUnit().plain(due.left)} />
+      <Field
+        key={String(due.left)}
+        label="How much you pay"
+        name="part"
+        numeric
+        initial={knownUnit().plain(due.left)}
+      />
     </ConfirmedForm>
   );
 }
@@ -205,34 +215,66 @@ function AsCreditor({ due, ...party }: DueProps) {
       ) : (
         <small>Only the officers can forgive it.</small>
       )}
+      <RefundIt {...party} due={due} />
     </>
   );
 }
 
-function Settled(party: Governed) {
+const isRefundable = (due: Due): due is Due & { debtor: bigint } =>
+  due.kind === "invoice" && due.debtor !== undefined && due.paid > 0n;
+
+/** What the seller has agreed to owe back of that invoice. */
+const refundOf = async ({ session, account }: Governed, due: Due) =>
+  isRefundable(due)
+    ? session.bookOf(account).claimOf({ kind: "refund", creditor: due.debtor, name: due.name })
+    : undefined;
+
+const useRefund = (party: Governed, due: Due) =>
+  useLoaded(() => refundOf(party, due), [party.record.tree && toHex(party.record.tree.hash)]).value;
+
+function Refunded({ due, ...party }: DueProps) {
+  const refund = useRefund(party, due);
+  if (!refund) return null;
+  const left = refund.amount - refund.paid - refund.forgiven;
+  return (
+    <small>{`${credits(refund.amount)} of that is refunded${left > 0n ? `, of which you still owe ${credits(left)}` : ""}.`}</small>
+  );
+}
+
+/** The ledger takes a total, so that the same refund from two devices is one. */
+function RefundIt({ due, ...party }: DueProps) {
   const { session, account } = party;
+  const rest = due.paid - (useRefund(party, due)?.amount ?? 0n);
+  if (!isRefundable(due) || !mayConcede(party) || rest <= 0n) return null;
+  const review = async (field: Fields) => {
+    const [more, before] = [amountOf(field("refund")), (await refundOf(party, due))?.amount ?? 0n];
+    if (before + more > due.paid)
+      throw new RangeError(`Only ${credits(due.paid - before)} is paid and not yet refunded.`);
+    const { change } = changeClaim(account, "refund", { party: due.debtor, name: due.name, amount: before + more });
+    const question = await reviewClaimChange(session, account, change);
+    const sum =
+      before > 0n && `That is ${credits(more)} more than the ${credits(before)} that you have refunded of it.`;
+    return { ...question, says: [sum, ...question.says] };
+  };
+  return (
+    <ConfirmedForm button="Refund it" quiet review={review}>
+      <Field key={String(rest)} label="How much you refund" name="refund" numeric initial={knownUnit().plain(rest)} />
+    </ConfirmedForm>
+  );
+}
+
+function Settled(party: Governed) {
   const dues = useDues(party, (all) => all.settled());
   if (!dues?.length) return <p class="faint">{dues ? "There are none." : "Looking…"}</p>;
-  const refund = ({ debtor, name, paid }: Due, field: Fields) => {
-    const amount = amountOf(field("refund"));
-    if (amount > paid) throw new RangeError(`Only ${credits(paid)} was paid.`);
-    return reviewClaimChange(session, account, changeClaim(account, "refund", { party: debtor, name, amount }).change);
-  };
   return (
     <DueList
       {...party}
       label="Ended"
-      note="Each is kept for 400 days."
+      note="The newest first."
       dues={dues.toSorted((one, other) => Number(other.day - one.day))}
     >
       {(due) =>
-        due.kind === "invoice" && due.debtor !== undefined && due.paid > 0n && mayConcede(party) ? (
-          <ConfirmedForm button="Refund it" quiet review={(field) => refund(due, field)}>
-            <Field label="The refund, in all" name="refund" numeric initial={knownUnit().plain(due.paid)} />
-          </ConfirmedForm>
-        ) : (
-          <small>Nothing more.</small>
-        )
+        isRefundable(due) && mayConcede(party) ? <RefundIt {...party} due={due} /> : <small>Nothing more.</small>
       }
     </DueList>
   );

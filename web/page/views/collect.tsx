@@ -1,5 +1,5 @@
 /** For whoever is paid monthly: who has paid, who has not, and collecting what is due. */
-import { type Signal, signal } from "@preact/signals";
+import { computed, type ReadonlySignal, type Signal, signal } from "@preact/signals";
 import {
   accountName,
   type Collected,
@@ -15,12 +15,11 @@ import {
 } from "../../src/index.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { accountsIn, Field, Form, LongList, useWatched } from "../parts.tsx";
-import { collectionOf, type Rent, rentFrom, rentsOf, rentWords } from "../rents.ts";
+import { isDue, rentWords } from "../rents.ts";
 import type { Session } from "../session.ts";
 import { complaint, counted, credits, figure, monthWords, refusal, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 
-const ACCOUNTS_PER_READ = 64;
 const REFRESH_MILLIS = 15_000;
 /** So many each get a notice and a receipt's button of their own. */
 const FEW = 4;
@@ -29,55 +28,30 @@ const NAMED_FAILURES = 5;
 interface Payer {
   readonly account: bigint;
   /** Those to the member. */
-  readonly rents: readonly Rent[];
+  readonly rents: readonly Tenancy[];
   readonly time: bigint;
 }
 
 /** Those accounts, and then all others who have a monthly payment to the member. */
 async function readPayers(session: Session, accounts: readonly bigint[]): Promise<Payer[]> {
-  if (session.connection.isInVersion1) return readEach(session, accounts);
   const payers = new Map<bigint, Payer>();
   for (let next: bigint | undefined = 0n; next !== undefined; ) {
     const { value, time }: Reading<Range<bigint, readonly Tenancy[]> | undefined> = await session.connection.read(
       queries.entries(sorts.tenants, session.account, next),
     );
     if (next === 0n) for (const account of accounts) payers.set(account, { account, rents: [], time });
-    for (const { key: account, value: rents } of value?.entries ?? []) {
-      payers.set(account, {
-        account,
-        rents: rents.map((rent) => rentFrom(account, session.account, rent, time)),
-        time,
-      });
-    }
+    for (const { key: account, value: rents } of value?.entries ?? []) payers.set(account, { account, rents, time });
     next = value?.next;
   }
   return [...payers.values()];
 }
 
-async function readEach(session: Session, accounts: readonly bigint[]): Promise<Payer[]> {
-  const payers: Payer[] = [];
-  while (payers.length < accounts.length) {
-    const some = accounts.slice(payers.length, payers.length + ACCOUNTS_PER_READ);
-    for (const [index, { value, time }] of (await session.connection.readAll(some.map(queries.account))).entries()) {
-      const account = some[index] as bigint;
-      const rents = rentsOf(account, value, time).filter(({ mandate }) => mandate.recipient === session.account);
-      payers.push({ account, rents, time });
-    }
-  }
-  return payers;
-}
-
-const mayCollect = ({ isDue, mandate }: Rent) => isDue && !mandate.held;
-
 /** Why something that the member may expect cannot be collected. */
 function obstaclesOf({ account, rents }: Payer): string[] {
   if (rents.length === 0) return [`${accountName(account)} has no monthly payment to you.`];
   return rents
-    .filter(({ mandate }) => mandate.held)
-    .map(
-      ({ mandate }) =>
-        `${accountName(account)} must confirm “${mandate.name}”, since the device that set it up is gone.`,
-    );
+    .filter(({ held }) => held)
+    .map(({ name }) => `${accountName(account)} must confirm “${name}”, since the device that set it up is gone.`);
 }
 
 function whyNothingIsDue(session: Session, payers: readonly Payer[]): string {
@@ -92,12 +66,9 @@ function whyNothingIsDue(session: Session, payers: readonly Payer[]): string {
 
 /** This month's, and all that is owed from before. */
 async function collectionsFrom(session: Session, payers: readonly Payer[]): Promise<Collection[]> {
-  const { connection, account } = session;
-  if (connection.isInVersion1)
-    return payers.flatMap(({ rents }) => rents.filter(mayCollect)).map((rent) => collectionOf(rent, connection));
   const named = new Set<bigint | undefined>(payers.map((payer) => payer.account));
   const { owed, promised } = await session
-    .duesOf(account, payers.length === 1 ? payers[0]?.account : undefined)
+    .duesOf(session.account, payers.length === 1 ? payers[0]?.account : undefined)
     .receivables();
   return [...owed, ...promised]
     .filter(({ debtor, mandate }) => named.has(debtor) && !mandate?.held)
@@ -107,48 +78,70 @@ async function collectionsFrom(session: Session, payers: readonly Payer[]): Prom
 async function reviewCollection(session: Session, accounts: readonly bigint[]): Promise<Question> {
   if (accounts.length === 0) throw new RangeError("Name an account to collect from.");
   const payers = (await readPayers(session, accounts)).slice(0, accounts.length);
-  if (payers.length <= FEW || session.connection.isInVersion1)
-    for (const { account, rents } of payers) if (rents.length > 0) session.payers.add(account);
+  if (payers.length <= FEW) for (const { account, rents } of payers) if (rents.length > 0) session.payers.add(account);
   const [all, obstacles] = [await collectionsFrom(session, payers), payers.flatMap(obstaclesOf)];
   if (all.length === 0) {
     const others = payers.filter((payer) => obstaclesOf(payer).length === 0);
     throw new RangeError([...obstacles, ...(others.length > 0 ? [whyNothingIsDue(session, others)] : [])].join(" "));
   }
-  const doubts = await session.outbox.doubtsOf(all);
-  // Among many, one tap must not take a rent twice.
-  const due = all.length > FEW && payers.length > 1 ? all.filter((rent) => !doubts.has(rent)) : all;
-  const warnings = [...doubts].map(
-    ([{ payer, name }, { line }]) =>
-      `${accountName(payer)} paid you ${credits(line.amount)} on ${when(line.time)}. ${due === all ? `If that was “${name}”, this takes it a second time.` : `That may have been “${name}”, so it is left out. To take it, collect from them alone.`}`,
+  const [answered, spared] = [signal(0), signal<ReadonlySet<Collection>>(new Set())];
+  const ticked = computed(() => all.filter((rent) => !spared.value.has(rent)));
+  const title = computed(
+    () =>
+      `Collect ${credits(ticked.value.reduce((sum, { amount }) => sum + amount, 0n))}, in ${counted(ticked.value.length, "payment")}?`,
   );
-  const answered = signal(0);
   return {
-    title: `Collect ${credits(due.reduce((sum, { amount }) => sum + amount, 0n))}, in ${counted(due.length, "payment")}?`,
+    title,
     says: [
-      <Progress key="progress" answered={answered} count={due.length} />,
-      ...[...obstacles, ...warnings].map((words) => <Warning key={words}>{words}</Warning>),
-      <LongList key="due" label="What is due" items={due}>
-        {({ payer, name, amount, month }) => (
-          <li key={`${payer} ${month} ${name}`}>
-            <span class="grow">
-              <Who session={session} account={payer} />, for <bdi>“{name}”</bdi>
-              {month !== undefined && `, ${monthWords(month)}`}
-            </span>
-            {credits(amount)}
-          </li>
-        )}
-      </LongList>,
-      "It is taken at once, and cannot be undone.",
+      <Progress key="progress" answered={answered} ticked={ticked} />,
+      ...obstacles.map((words) => <Warning key={words}>{words}</Warning>),
+      <Ticks key="due" session={session} all={all} spared={spared} />,
+      "It is taken at once, and cannot be undone. What you untick stays owed.",
     ],
     button: "Collect now",
-    act: () => (due.length > FEW ? collectTogether(session, due, answered) : collectInTurn(session, due)),
+    act() {
+      const due = ticked.value;
+      if (due.length === 0) throw new RangeError("Nothing is ticked.");
+      return due.length > FEW ? collectTogether(session, due, answered) : collectInTurn(session, due);
+    },
   };
 }
 
-const Progress = ({ answered, count }: { answered: Signal<number>; count: number }) =>
+interface TicksProps {
+  readonly session: Session;
+  readonly all: readonly Collection[];
+  readonly spared: Signal<ReadonlySet<Collection>>;
+}
+
+function Ticks({ session, all, spared }: TicksProps) {
+  const toggle = (rent: Collection) => {
+    const next = new Set(spared.value);
+    if (!next.delete(rent)) next.add(rent);
+    spared.value = next;
+  };
+  return (
+    <LongList label="What is due" items={all}>
+      {(rent) => (
+        <li key={`${rent.payer} ${rent.month} ${rent.name}`}>
+          <label class="tick grow">
+            <input type="checkbox" checked={!spared.value.has(rent)} onChange={() => toggle(rent)} />
+            <span>
+              <Who session={session} account={rent.payer} />, for <bdi>“{rent.name}”</bdi>
+              {rent.month !== undefined && `, ${monthWords(rent.month)}`}
+            </span>
+          </label>
+          {credits(rent.amount)}
+        </li>
+      )}
+    </LongList>
+  );
+}
+
+const Progress = ({ answered, ticked }: { answered: Signal<number>; ticked: ReadonlySignal<readonly Collection[]> }) =>
   answered.value > 0 ? (
     <p class="notice waiting">
-      {figure(answered.value)} of {figure(count)} have their answer. If you close this page, collect the rest later.
+      {figure(answered.value)} of {figure(ticked.value.length)} have their answer. If you close this page, collect the
+      rest later.
     </p>
   ) : null;
 
@@ -156,7 +149,7 @@ const Progress = ({ answered, count }: { answered: Signal<number>; count: number
 async function collectInTurn(session: Session, due: readonly Collection[]): Promise<void> {
   const failures: string[] = [];
   for (const rent of due) {
-    await session.outbox.send(rent, undefined, { besideRent: true }).catch((error) => {
+    await session.outbox.send(rent).catch((error) => {
       const reason = complaint(error).replace(/^./, (first) => first.toLowerCase());
       failures.push(`From ${accountName(rent.payer)}. For “${rent.name}”: ${reason}`);
     });
@@ -173,7 +166,7 @@ function failureOf({ rent, fate }: Collected): string[] {
 }
 
 async function collectTogether(session: Session, due: readonly Collection[], answered: Signal<number>): Promise<void> {
-  const failures = (await session.outbox.collect(due, { besideRent: true }, () => answered.value++)).flatMap(failureOf);
+  const failures = (await session.outbox.collect(due, {}, () => answered.value++)).flatMap(failureOf);
   answered.value = 0;
   session.refresh().catch(() => {});
   if (failures.length > 0) {
@@ -205,7 +198,7 @@ export function Collect({ session }: { session: Session }) {
   );
 }
 
-const isSettled = ({ rents }: Payer) => rents.length > 0 && !rents.some(({ isDue }) => isDue);
+const isSettled = ({ rents, time }: Payer) => rents.length > 0 && !rents.some((rent) => isDue(rent, time));
 
 async function readTenants(session: Session, known: readonly bigint[]) {
   const payers = await readPayers(session, known);
@@ -283,15 +276,15 @@ function PayerRows({ session, payers, title, about }: PayerListProps) {
           (one, other) => Number(isSettled(one)) - Number(isSettled(other)) || Number(one.account - other.account),
         )}
       >
-        {({ account, rents }) => (
+        {({ account, rents, time }) => (
           <li key={String(account)}>
             <span class="grow">
               <Who session={session} account={account} />
               {rents.length === 0 && <small class="bad">They no longer have a monthly payment to you.</small>}
               {rents.map((rent) => (
-                <small key={rent.mandate.name} class={rent.isDue ? "bad" : ""}>
-                  <bdi>“{rent.mandate.name}”</bdi>, {credits(rent.mandate.amount)}. {rentWords(rent)}
-                  {rent.mandate.held && " They must confirm it, since the device that set it up is gone."}
+                <small key={rent.name} class={isDue(rent, time) ? "bad" : ""}>
+                  <bdi>“{rent.name}”</bdi>, {credits(rent.amount)}. {rentWords(rent, time)}
+                  {rent.held && " They must confirm it, since the device that set it up is gone."}
                 </small>
               ))}
             </span>

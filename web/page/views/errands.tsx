@@ -1,8 +1,9 @@
-import { type Access, accountName, type Entry, type Errand, meaningOf } from "../../src/index.ts";
+import { type Access, accountName, type Entry, type Errand, type Operation } from "../../src/index.ts";
 import { isAwaited, isInEffect, motionOf, standingWords, wardOf } from "../access-words.ts";
+import { ConfirmedForm } from "../confirmation.tsx";
 import { ReceiptButton, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { figure, operationWords, refusal, setbackWords, when } from "../words.ts";
+import { actionWords, credits, figure, refusal, setbackWords, when } from "../words.ts";
 
 interface Report {
   readonly tone: "waiting" | "good" | "bad";
@@ -76,6 +77,10 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
           detail: `It waits no more: enough officers have decided it, or its votes were taken back. The treasury's statement and lists show which. ${checked}`,
         };
   }
+  if (outcome.verdict === "paid meanwhile") {
+    const detail = `${credits(outcome.created ?? 0n)} has been paid of it by now, which this page had not seen. Nothing more was paid. Look at what is left before you pay again.`;
+    return { tone: "bad", headline: "Refused", detail };
+  }
   if (outcome.verdict !== "done") {
     return {
       tone: "bad",
@@ -100,6 +105,31 @@ function creation({ action, receipt }: Entry): string {
   return created !== undefined && isSpace ? `It is space ${created}. ` : "";
 }
 
+/** With the member's word that their statement does not show it, which lifts an older version's doubt. */
+function asSearched(operation: Operation): Operation | undefined {
+  if (operation.kind === "payDebt") return operation.searched ? undefined : { ...operation, searched: true };
+  if (operation.kind === "payFrom" && !operation.reference?.endsWith("(checked)"))
+    return { ...operation, reference: `${operation.reference} (checked)` };
+  return operation.kind === "changeClaim" && operation.change.deed === "refund"
+    ? { ...operation, change: { ...operation.change, deed: "refund as searched" } }
+    : undefined;
+}
+
+function SendAsSearched({ session, errand }: { session: Session; errand: Errand }) {
+  const { action, fate } = errand;
+  const isInDoubt = fate.kind === "receipted" && fate.entry.receipt.inclusion.outcome.verdict === "cannot tell";
+  const operation = isInDoubt && session.connection.hasDebts && asSearched(action.operation);
+  if (!operation) return null;
+  const review = () => ({
+    title: `${actionWords({ ...action, operation }, undefined)}?`,
+    says: ["Go on only if you have searched the statement, and it does not show this. Otherwise it is done twice."],
+    button: "It is not there",
+    act: () =>
+      session.outbox.send(operation, undefined, { besideRent: true }).then(() => session.outbox.dismiss(errand)),
+  });
+  return <ConfirmedForm button="I have looked" quiet review={review} />;
+}
+
 function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   const { fate, givenUp } = errand;
   const { operation } = errand.action;
@@ -110,7 +140,7 @@ function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   return (
     <div class={`errand is-${tone}`}>
       <span class="grow">
-        <strong class={tone}>{headline}:</strong> {operationWords(meaningOf(operation, errand.opening), voted)}
+        <strong class={tone}>{headline}:</strong> {actionWords(errand.action, errand.opening, voted)}
         {givenUp && (
           <small class="bad">
             A rescue of the network gave up its receipt of {when(givenUp.block.header.time)}, for position{" "}
@@ -118,6 +148,7 @@ function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
           </small>
         )}
         <small>{detail}</small>
+        <SendAsSearched session={session} errand={errand} />
       </span>
       {fate.kind === "receipted" && <ReceiptButton client={session.connection.client} entry={fate.entry} />}
       {fate.kind !== "waiting" && (

@@ -1,21 +1,44 @@
 /** A treasury's single payments: its officers approve one, or its bookkeeper pays it from an allowance. */
 
-import { accountName, claimCodeIn, foldName, parseAccountName, queries, requestStatus } from "../../src/index.ts";
+import type { ComponentChildren } from "preact";
+import {
+  accountName,
+  type Debt,
+  type Due,
+  debtOf,
+  foldName,
+  inVersion3,
+  isDenial,
+  meaningOfPayment,
+  namedAmong,
+  type Operation,
+  parseAccountName,
+  paymentOf,
+  queries,
+} from "../../src/index.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { amountOf, Field, type Fields } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
-import { credits } from "../words.ts";
+import { credits, debtWords, NOT_AHEAD } from "../words.ts";
 import { reviewChange } from "./change.tsx";
+import { debtChoice } from "./debt-choice.tsx";
 import { PayeeName, payeeOf } from "./payee.tsx";
-import { owedUnder } from "./payment.tsx";
 
 interface Invoice {
   readonly recipient: bigint;
   readonly amount: bigint;
   readonly reference: string;
-  /** A claim's code, if it is to pay nothing else. */
-  readonly made?: bigint;
 }
+
+/** A bookkeeper may not be one of its readers. The ledger then goes by the name alone. */
+const payableBy = (session: Session, treasury: bigint, payee: bigint) =>
+  session
+    .duesOf(treasury, payee)
+    .payable()
+    .catch((error): Due[] => {
+      if (!isDenial(error)) throw error;
+      return [];
+    });
 
 /** What the treasury still owes under that name, if it has made an equal payment before; and else 0. */
 async function leftAfterAnEqual(
@@ -23,59 +46,98 @@ async function leftAfterAnEqual(
   treasury: bigint,
   { recipient, amount, reference }: Invoice,
 ): Promise<bigint> {
-  const { client, once } = session.connection;
-  const request = { kind: "payRequest", recipient, amount, reference, made: 0n } as const;
-  if ((await requestStatus(client, treasury, request, once)).paid === undefined) return 0n;
-  const owed = await owedUnder(await session.read(treasury), recipient, { amount, reference });
-  return owed.reduce((sum, { left }) => sum + left, 0n);
+  const request = { kind: "request", creditor: recipient, name: reference, amount, made: 0n } as const;
+  if (!(await session.bookOf(treasury).hasPaid(request))) return 0n;
+  return namedAmong(await payableBy(session, treasury, recipient), reference).reduce((sum, { left }) => sum + left, 0n);
 }
 
-export async function reviewInvoice(
+async function questionOf(
   session: Session,
   treasury: bigint,
-  { recipient, amount, reference, made }: Invoice,
+  { recipient, amount }: Omit<Invoice, "reference">,
+  details: readonly ComponentChildren[],
+  operation: () => Operation,
 ): Promise<Question> {
-  if (!foldName(reference)) throw new RangeError("Give the invoice's number or name. It is paid once under that.");
-  const code = claimCodeIn(made);
-  if (code && code.debtor !== treasury)
-    throw new RangeError(
-      `A treasury can pay only an invoice that is made out to it. Ask the payee to withdraw this one, and to invoice ${accountName(treasury)}. A payment by hand would leave it open.`,
-    );
-  const [payee, { time }, left] = await Promise.all([
-    payeeOf(session, recipient),
-    session.connection.read(queries.card(treasury)),
-    // A bookkeeper may not be one of its readers. The ledger then refuses an equal payment.
-    leftAfterAnEqual(session, treasury, { recipient, amount, reference }).catch(() => 0n),
-  ]);
   return {
     title: `Pay from ${accountName(treasury)}?`,
     says: [
       <p key="amount" class="amount">
         {credits(amount)}
       </p>,
-      <PayeeName key="payee" payee={payee} />,
-      <p key="reference">
-        For <bdi>“{reference}”</bdi>.
-      </p>,
-      left > 0n && (
-        <Warning key="equal">
-          {`An equal amount has been paid under that name, and ${credits(left)} is still left. Go on only if you mean to pay another part or month.`}
-        </Warning>
-      ),
+      <PayeeName key="payee" payee={await payeeOf(session, recipient)} />,
+      ...details,
       "If your allowance covers it, or yours is the last approval that it needs, it is paid at once and cannot be taken back.",
     ],
-    button: left > 0n ? "Pay once more" : "Yes, pay it",
-    act: () =>
-      session.outbox.send({
-        kind: "payFrom",
-        treasury,
-        recipient,
-        amount,
-        reference,
-        made: made ?? time / 1000n,
-        left,
-      }),
+    button: "Yes, pay it",
+    act: () => session.outbox.send(operation()),
   };
+}
+
+/** So much of one of the treasury's debts, while just that much is `paid` of it. */
+export async function reviewTreasurysDebt(
+  session: Session,
+  treasury: bigint,
+  { debt, paid, amount }: { debt: Debt; paid: bigint; amount: bigint },
+): Promise<Question> {
+  const operation = paymentOf(treasury, debt, paid, amount);
+  const older = session.connection.hasDebts ? undefined : inVersion3(operation, session.account);
+  if (older?.kind === "payFrom") return reviewByName(session, treasury, { ...older, reference: debt.name }, older.made);
+  const details = [
+    <p key="debt">
+      For <bdi>{debtWords(debt)}</bdi>
+      {paid > 0n && `, of which ${credits(paid)} is paid`}.
+    </p>,
+  ];
+  return questionOf(session, treasury, { recipient: debt.creditor, amount }, details, () => operation);
+}
+
+/**
+ * The ledger pays it once for its payee, amount and name.
+ * @param offers the treasury's debts to that payee, if the officer is to say whether it is for one of those
+ */
+export async function reviewByName(
+  session: Session,
+  treasury: bigint,
+  invoice: Invoice,
+  made?: bigint,
+  offers?: readonly Due[],
+): Promise<Question> {
+  const { recipient, amount, reference } = invoice;
+  const [{ time }, left] = await Promise.all([
+    session.connection.read(queries.card(treasury)),
+    leftAfterAnEqual(session, treasury, invoice).catch(() => 0n),
+  ]);
+  const details = [
+    <p key="reference">
+      For <bdi>“{reference}”</bdi>.
+    </p>,
+    left > 0n && (
+      <Warning key="equal">
+        {`An equal amount has been paid under that name, and ${credits(left)} is still left. Go on only if you mean to pay another part or month.`}
+      </Warning>
+    ),
+  ];
+  const choice = offers && debtChoice(offers, invoice, details);
+  const question = await questionOf(session, treasury, invoice, choice ? [choice.view] : details, () => {
+    const due = choice?.chosen();
+    if (due?.isAhead && !session.connection.hasDebts) throw new RangeError(NOT_AHEAD);
+    if (due) return paymentOf(treasury, debtOf(due), due.paid, amount);
+    return { kind: "payFrom", treasury, recipient, amount, reference, made: made ?? time / 1000n, left };
+  });
+  return left > 0n ? { ...question, button: "Pay once more" } : question;
+}
+
+async function reviewInvoice(session: Session, treasury: bigint, invoice: Invoice): Promise<Question> {
+  if (!foldName(invoice.reference))
+    throw new RangeError("Give the invoice's number or name. It is paid once under that.");
+  const meaning = meaningOfPayment(await payableBy(session, treasury, invoice.recipient), invoice);
+  return meaning.kind === "debt" && session.connection.hasDebts
+    ? reviewTreasurysDebt(session, treasury, {
+        debt: debtOf(meaning.due),
+        paid: meaning.due.paid,
+        amount: invoice.amount,
+      })
+    : reviewByName(session, treasury, invoice, undefined, meaning.kind === "ask" ? meaning.offers : undefined);
 }
 
 /** A bookkeeper names the treasury. */

@@ -2,13 +2,13 @@
 import { useSignal } from "@preact/signals";
 import {
   claimCodeIn,
-  claimKey,
+  type Debt,
+  debtOfLink,
   formatLink,
+  isSameDebt,
+  isSameName,
   type LinkOf,
   parseAccountName,
-  queries,
-  requestStatus,
-  sorts,
 } from "../../src/index.ts";
 import { Confirmation, ConfirmedForm, type Question } from "../confirmation.tsx";
 import {
@@ -17,6 +17,7 @@ import {
   Field,
   type Fields,
   Focused,
+  Folded,
   Form,
   Loaded,
   POLL_MILLIS,
@@ -28,7 +29,9 @@ import { knownUnit } from "../unit.ts";
 import { amountLabel, credits } from "../words.ts";
 import { Code } from "./codes.tsx";
 import { type Payee, PayeeName, payeeOf } from "./payee.tsx";
-import { reviewPayment, type Terms } from "./payment.tsx";
+import { paymentsCalled, reviewDue, reviewOthersInvoice, reviewPayment, type Terms } from "./payment.tsx";
+
+const SEARCHED_LINES = 1_000n;
 
 const termsIn = (field: Fields): Terms => ({
   amount: amountOf(field("amount")),
@@ -101,23 +104,27 @@ interface RequestProps {
 
 export function Requested({ session, link }: Omit<RequestProps, "payee">) {
   const isOwn = link.account === session.account;
-  const View = link.amount > 0n && !isOwn ? (claimCodeIn(link.made) ? Invoice : Bill) : Contact;
+  const debt = isOwn ? undefined : debtOfLink(link);
+  const view = (payee: Payee) => {
+    const props = { session, link, payee };
+    if (debt?.kind === "request") return <Bill {...props} request={debt} />;
+    if (debt?.kind !== "invoice") return <Contact {...props} />;
+    return debt.debtor === session.account ? <OwnInvoice {...props} /> : <OthersInvoice {...props} debt={debt} />;
+  };
   return (
     <Card title={isOwn ? "Your name" : "Pay"} class="narrow">
-      <Loaded load={() => payeeOf(session, link.account, link.card)}>
-        {(payee) => <View session={session} link={link} payee={payee} />}
-      </Loaded>
+      <Loaded load={() => payeeOf(session, link.account, link.card)}>{view}</Loaded>
     </Card>
   );
 }
 
 /** A request for an amount, which the ledger pays once. */
-function Bill({ session, link: { amount, reference = "", made = 0n }, payee }: RequestProps) {
-  const request = { kind: "payRequest", recipient: payee.account, amount, reference, made } as const;
-  const review = () => reviewPayment(session, payee, request);
-  const { client, once, isInVersion1 } = session.connection;
+function Bill({ session, request, payee }: RequestProps & { request: Debt & { kind: "request" } }) {
+  const { amount, name: reference, made } = request;
+  const book = session.bookOf(session.account);
   const reviewIfUnpaid = async () =>
-    !isInVersion1 && (await requestStatus(client, session.account, request, once)).paid === made ? undefined : review();
+    (await book.hasPaid(request)) ? undefined : reviewPayment(session, payee, { amount, reference, made });
+  const reviewRepeat = () => reviewPayment(session, payee, { amount, reference, isPublic: true }).then(thenLeave);
   return (
     <Loaded load={reviewIfUnpaid}>
       {(question) =>
@@ -126,11 +133,11 @@ function Bill({ session, link: { amount, reference = "", made = 0n }, payee }: R
         ) : (
           <>
             <p class="notice good" role="status">
-              <strong>Already paid.</strong> Your account has paid {made > 0n ? "this" : "such a"} request for{" "}
-              {credits(amount)}
+              <strong>Already paid.</strong> Your account has paid {book.isDated(request) ? "this" : "such a"} request
+              for {credits(amount)}
               {reference && <bdi>, “{reference}”</bdi>}.
             </p>
-            <ConfirmedForm button="Pay it a second time" quiet review={() => review().then(thenLeave)} />
+            <ConfirmedForm button="Pay it a second time" quiet review={reviewRepeat} />
           </>
         )
       }
@@ -138,46 +145,111 @@ function Bill({ session, link: { amount, reference = "", made = 0n }, payee }: R
   );
 }
 
-/** The ledger knows what is left of it, and shows that to its debtor. */
-function Invoice({ session, link: { amount, reference = "", made }, payee }: RequestProps) {
-  const readLeft = async () => {
-    if (claimCodeIn(made)?.debtor !== session.account) return amount;
-    for (const sort of [sorts.offers, sorts.debts]) {
-      const { value } = await session.connection.read(
-        queries.entry(sort, session.account, claimKey(payee.account, reference)),
-      );
-      if (value) return value.amount - value.paid - value.forgiven;
-    }
-    return 0n;
+const InvoiceHead = ({ payee, link }: Omit<RequestProps, "session">) => (
+  <>
+    <PayeeName payee={payee} />
+    <p>
+      The invoice <bdi>“{link.reference}”</bdi>.
+    </p>
+  </>
+);
+
+const NothingLeft = () => (
+  <p class="notice good" role="status">
+    <strong>Nothing is left to pay.</strong> It has been paid, declined or withdrawn.
+  </p>
+);
+
+const PartField = ({ initial }: { initial: bigint | undefined }) => (
+  <Field
+    label="How much you pay"
+    name="part"
+    numeric
+    initial={initial === undefined ? "" : knownUnit().plain(initial)}
+    hint="All of it, or a part."
+  />
+);
+
+/** The ledger shows its debtor what is left of it. A link without a secret may also be a rent's or a refund's. */
+function OwnInvoice({ session, link, payee }: RequestProps) {
+  const { secret } = claimCodeIn(link.made) ?? {};
+  const find = async () =>
+    (await session.duesOf(session.account, payee.account).payable()).find(
+      (due) => !due.isAhead && isSameName(due.name, link.reference ?? "") && (secret === 0n || due.secret === secret),
+    );
+  const review = async (field: Fields) => {
+    const due = await find();
+    if (!due) throw new RangeError("Nothing is left to pay of it.");
+    return thenLeave(await reviewDue(session, payee, due, amountOf(field("part"))));
   };
-  const review = (field: Fields) =>
-    reviewPayment(session, payee, { amount: amountOf(field("part")), reference, made }).then(thenLeave);
   return (
-    <Loaded load={readLeft}>
-      {(left) => (
+    <Loaded load={find}>
+      {(due) => (
         <>
-          <PayeeName payee={payee} />
-          <p>
-            The invoice <bdi>“{reference}”</bdi>.
-          </p>
-          {left > 0n ? (
+          <InvoiceHead payee={payee} link={link} />
+          {due ? (
             <ConfirmedForm button="Review" review={review}>
-              <Field
-                label="How much you pay"
-                name="part"
-                numeric
-                initial={knownUnit().plain(left)}
-                hint="All of it, or a part."
-              />
+              <PartField initial={due.left} />
             </ConfirmedForm>
           ) : (
-            <p class="notice good" role="status">
-              <strong>Nothing is left to pay.</strong> It has been paid, declined or withdrawn.
-            </p>
+            <NothingLeft />
           )}
         </>
       )}
     </Loaded>
+  );
+}
+
+/** Only its two parties can read it. So the page goes by the member's own payments, and then by what the ledger answers to one. */
+function OthersInvoice({ session, link, payee, debt }: RequestProps & { debt: Debt }) {
+  const readOwnPart = async () => {
+    const own = await session.read(session.account);
+    const lines = await session.linesSince(own, 0n, SEARCHED_LINES).catch(() => []);
+    return (await paymentsCalled(own, payee.account, debt.name, lines)).reduce((sum, { amount }) => sum + amount, 0n);
+  };
+  const answer = session.errands.value
+    .flatMap(({ action: { operation }, fate }) =>
+      fate.kind === "receipted" && operation.kind === "payDebt" && isSameDebt(operation.debt, debt)
+        ? { ...fate.entry.receipt.inclusion.outcome, operation }
+        : [],
+    )
+    .at(-1);
+  const view = (ownPart: bigint) => {
+    if (answer?.verdict === "already paid" || answer?.verdict === "no such claim") return <NothingLeft />;
+    const known =
+      answer?.verdict === "paid meanwhile"
+        ? answer.created
+        : answer?.verdict === "done"
+          ? answer.operation.paid + answer.operation.amount
+          : answer?.operation.paid;
+    const paid = known !== undefined && known > ownPart ? known : ownPart;
+    const review = (field: Fields) => reviewOthersInvoice(session, payee, debt, paid, amountOf(field("part")));
+    const form = (
+      <ConfirmedForm key={String(paid)} button="Review" review={review}>
+        <PartField initial={paid < link.amount ? link.amount - paid : undefined} />
+      </ConfirmedForm>
+    );
+    return (
+      <>
+        {paid > 0n && (
+          <p class="notice good" role="status">
+            {paid >= link.amount && <strong>Already paid. </strong>}
+            {credits(paid)} has been paid of it
+            {ownPart > 0n && `, ${ownPart === paid ? "all" : credits(ownPart)} by you`}. Its link asks for{" "}
+            {credits(link.amount)}.
+          </p>
+        )}
+        {paid < link.amount ? form : <Folded summary="Pay a further part">{form}</Folded>}
+      </>
+    );
+  };
+  return (
+    <>
+      <InvoiceHead payee={payee} link={link} />
+      <Loaded key={session.receipts} load={readOwnPart}>
+        {view}
+      </Loaded>
+    </>
   );
 }
 

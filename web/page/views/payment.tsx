@@ -1,99 +1,132 @@
-/** The review of one payment, however it began. It looks for every way in which the member may be paying twice. */
+/** The review of one payment of the member's own, however it began. */
+import type { ComponentChildren } from "preact";
 import {
-  accountName,
-  claimCode,
-  claimCodeIn,
   collectionOfDue,
+  type Debt,
   type Due,
+  debtOf,
   hasPublicName,
   isLocked,
   isSameName,
   type Line,
-  lookalikeOf,
-  mandateCalled,
+  meaningOfPayment,
   type Operation,
-  openMonths,
   type Paid,
+  type PayDebt,
+  paymentOf,
   paymentOfOldRequest,
-  requestStatus,
   spendable,
+  startOfMonth,
 } from "../../src/index.ts";
-import { RentWatch } from "../../src/rent-by-hand.ts";
 import { LOCKED } from "../access-words.ts";
 import { type Question, Warning } from "../confirmation.tsx";
-import { collectionOf, type Rent, rentsOf } from "../rents.ts";
 import type { Governed, Session } from "../session.ts";
-import { claimWords, credits, monthWords, when } from "../words.ts";
+import { claimWords, credits, NOT_AHEAD, when } from "../words.ts";
+import { debtChoice } from "./debt-choice.tsx";
 import { type Payee, PayeeName } from "./payee.tsx";
 
 /** So far back the statement is searched for an equal payment from any device. This device remembers its own for good. */
 const SEARCHED_MILLIS = 35n * 86_400_000n;
 const SEARCHED_LINES = 1_000n;
+const NO_STATEMENT = "No node gave your statement, so the page cannot tell whether another device has paid this.";
+const ONLY_APPROVED = "A treasury pays only what its officers have approved.";
 
 export interface Terms {
   readonly amount: bigint;
   readonly reference: string;
   readonly isPublic?: boolean;
-  /** When the request was made, if this pays one. */
+  /** The second at which the link was made, if this pays one. */
   readonly made?: bigint;
-  /** The month of rent that it is meant for. Otherwise it is for the oldest. */
-  readonly month?: bigint;
 }
 
 interface Plan {
   readonly operation: Operation;
+  readonly reference: string;
+  readonly isSealed?: boolean;
   readonly note?: string;
-  readonly warnings: readonly (string | false | undefined)[];
+  readonly warnings?: readonly (string | false | undefined)[];
   readonly isRepeat?: boolean;
   readonly after?: Paid;
+  /** For when the member confirms, which may be long after the review. */
+  readonly check?: () => Promise<void>;
 }
 
+/** A payment by hand, or of a link. Its reference may name a debt. Otherwise the member is asked, if they owe the payee anything. */
 export async function reviewPayment(session: Session, payee: Payee, terms: Terms): Promise<Question> {
-  const { amount, reference } = terms;
-  if (payee.account === session.account) throw new RangeError("That is your own account.");
-  const own = await session.read(session.account);
-  if (own.access.board.areOfficers && !mandateCalled(own.access, reference)) {
-    throw new RangeError("A treasury pays only what its officers have approved.");
+  const own = await payerOf(session, payee);
+  const meaning = meaningOfPayment(await session.duesOf(own.account, payee.account).payable(), terms);
+  const dues = meaning.kind === "debt" ? [meaning.due] : meaning.kind === "name" ? meaning.dues : [];
+  const [first] = dues;
+  const left = dues.reduce((sum, due) => sum + due.left, 0n);
+  if (first && terms.amount > left) {
+    const ahead = first.kind === "rent" ? " Once that is paid, you can pay the next month ahead." : "";
+    throw new RangeError(`Only ${credits(left)} is left of “${terms.reference}”.${ahead}`);
   }
-  const lines = await session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES).catch(() => undefined);
-  const rents = rentsOf(own.account, own.record, own.time).filter(({ mandate }) => mandate.recipient === payee.account);
-  const isForAnInvoice = claimCodeIn(terms.made) && terms.made !== claimCode(own.account);
-  // Version 1 counted only a collection as a rent.
-  const isRequest = terms.made !== undefined && !claimCodeIn(terms.made) && !session.connection.isInVersion1;
-  const rent = rents.find(
-    ({ mandate, isPaid, isDue }) =>
-      !isForAnInvoice &&
-      !(isRequest && isDue) &&
-      (isPaid || openMonths(own.time).some((month) => mandate.nextMonth <= month)) &&
-      mandate.amount === amount &&
-      isSameName(mandate.name, reference),
-  );
-  const owed = await owedUnder(own, payee.account, terms);
-  const isJustThisMonth = rent && owed.every((due) => due.month === rent.month && due.left === amount);
-  const plan =
-    !isJustThisMonth && (owed.length > 0 || claimCodeIn(terms.made))
-      ? await planClaim(own, payee.account, terms, owed, lines ?? [])
-      : rent
-        ? await planRent(session, rent, rents, lines ?? [])
-        : await planTransfer(own, payee.account, terms, rents, lines ?? []);
-  if (amount > spendable(own.record))
+  if (first?.mandate?.held && first.consent !== "accepted")
+    throw new RangeError(`Confirm or stop “${first.name}” first, under Monthly payments.`);
+  // Only as the request that it is will the ledger pay a link once.
+  if (first && terms.amount <= first.left && terms.made === undefined)
+    return reviewDue(session, payee, first, terms.amount);
+  if (own.access.board.areOfficers) throw new RangeError(ONLY_APPROVED);
+
+  const since = first?.month === undefined ? 0n : startOfMonth(first.month);
+  const plan = {
+    ...(await (terms.made === undefined ? planTransfer(own, payee, terms, since) : planLink(own, payee, terms))),
+    note:
+      first &&
+      `This goes to ${claimWords(first)}${dues.length > 1 ? " first" : ""}. Then ${credits(left - terms.amount)} is left to pay.`,
+  };
+  if (meaning.kind !== "ask") return questionOf(own, payee, terms.amount, plan);
+  const choice = debtChoice(meaning.offers, terms, detailsOf(plan));
+  return {
+    ...questionOf(own, payee, terms.amount, plan, [choice.view]),
+    async act() {
+      const due = choice.chosen();
+      await send(session, payee, due ? await planDue(own, due, terms.amount) : plan);
+    },
+  };
+}
+
+/** So much of one debt, as the member has seen it. The ledger refuses it if anything has been paid of that since. */
+export async function reviewDue(session: Session, payee: Payee, due: Due, amount: bigint): Promise<Question> {
+  if (amount > due.left) throw new RangeError(`Only ${credits(due.left)} is left of ${claimWords(due)}.`);
+  const own = await payerOf(session, payee);
+  const plan = await planDue(own, due, amount);
+  const uncounted = due.kind === "invoice" ? await uncountedFor(own, due) : undefined;
+  const warning =
+    uncounted &&
+    `You paid them ${credits(uncounted.amount)} under this name on ${when(uncounted.time)}, which the invoice does not count. If that was for it, ask them to forgive as much.`;
+  return questionOf(own, payee, amount, warning ? { ...plan, warnings: [warning], isRepeat: true } : plan);
+}
+
+/** Only its two parties can read an invoice, so `paid` is a guess, which the ledger checks. */
+export async function reviewOthersInvoice(
+  session: Session,
+  payee: Payee,
+  debt: Debt,
+  paid: bigint,
+  amount: bigint,
+): Promise<Question> {
+  const own = await payerOf(session, payee);
+  if (own.access.board.areOfficers) throw new RangeError(ONLY_APPROVED);
+  const note = "This is an invoice that others may pay too. The ledger refuses more than is left of it.";
+  return questionOf(own, payee, amount, {
+    ...(await planPart(session, paymentOf(own.account, debt, paid, amount))),
+    note,
+  });
+}
+
+async function payerOf(session: Session, payee: Payee): Promise<Governed> {
+  if (payee.account === session.account) throw new RangeError("That is your own account.");
+  return session.read(session.account);
+}
+
+function questionOf(own: Governed, payee: Payee, amount: bigint, plan: Plan, details = detailsOf(plan)): Question {
+  const { record, access, session } = own;
+  if (amount > spendable(record))
     throw new RangeError(
-      `You have only ${credits(spendable(own.record))}${own.record.creditLine ? ", with your credit" : ""}.`,
+      `You have only ${credits(spendable(record))}${record.creditLine ? ", with your credit" : ""}.`,
     );
-  const { operation } = plan;
-  const isSealed =
-    reference !== "" &&
-    operation.kind === "transfer" &&
-    !terms.isPublic &&
-    terms.made === undefined &&
-    isSecureContext &&
-    !(await hasPublicName(session.member, operation, session.connection.once));
-  const warnings = [
-    ...plan.warnings,
-    amount > own.record.balance && `This is on credit: it leaves you at ${credits(own.record.balance - amount)}.`,
-    !lines && "No node gave your statement, so the page cannot tell whether another device has paid this.",
-    isLocked(own.access) && LOCKED,
-  ];
   return {
     title: "Pay?",
     says: [
@@ -101,197 +134,150 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
         {credits(amount)}
       </p>,
       <PayeeName key="payee" payee={payee} />,
-      reference && (
-        <p key="reference">
-          For <bdi>“{reference}”</bdi>.{" "}
-          {isSealed ? "Only you and they can read that." : "Operators can read that, for ever."}
-        </p>
-      ),
-      plan.note,
-      ...warnings.map((words) => words && <Warning key={words}>{words}</Warning>),
+      ...details,
+      ...warningsOf([
+        amount > record.balance && `This is on credit: it leaves you at ${credits(record.balance - amount)}.`,
+        isLocked(access) && LOCKED,
+      ]),
       "It is paid at once. Operators can see a payment, and it cannot be taken back.",
     ],
     button: plan.isRepeat ? "Pay once more" : "Pay now",
-    async act() {
-      await session.outbox.send(plan.operation, plan.after, { besideRent: true, isPublic: !isSealed });
-      if (payee.card) session.contacts.keep(payee.account, payee.card);
-    },
+    act: () => send(session, payee, plan),
   };
 }
 
-/** What the ledger would count the payment for, in its order. */
-export async function owedUnder(
-  { session, account, record, access }: Governed,
-  creditor: bigint,
-  { reference, made }: Terms,
-): Promise<Due[]> {
-  if (!reference || (!record.tree && access.mandates.length === 0)) return [];
-  const dues = session.duesOf(account, creditor);
-  // In this order, one that is accepted between the two reads shows in at least one of them.
-  const named = [...(await dues.offered()), ...(await dues.owedBy())].filter(({ name }) => isSameName(name, reference));
-  if (claimCodeIn(made) && made !== claimCode(account))
-    return named.filter(({ secret }) => claimCode(account, secret) === made);
-  const mandate = mandateCalled(access, reference);
-  const isRent =
-    (mandate?.kind === "monthly" && mandate.recipient === creditor) || named.some(({ kind }) => kind === "rent");
-  if (isRent) return named.filter(({ kind }) => kind === "rent");
-  const accepted = named.filter(({ consent }) => consent === "accepted");
-  return accepted.length > 0 ? accepted : named;
+const warningsOf = (all: Plan["warnings"] = []) => all.map((words) => words && <Warning key={words}>{words}</Warning>);
+
+const detailsOf = ({ reference, isSealed, note, warnings }: Plan): ComponentChildren[] => [
+  reference && (
+    <p key="reference">
+      For <bdi>“{reference}”</bdi>.{" "}
+      {isSealed ? "Only you and they can read that." : "Operators can read that, for ever."}
+    </p>
+  ),
+  note && <p key="note">{note}</p>,
+  ...warningsOf(warnings),
+];
+
+async function send({ outbox, contacts }: Session, payee: Payee, plan: Plan): Promise<void> {
+  await plan.check?.();
+  await outbox.send(plan.operation, plan.after, { besideRent: true, isPublic: !plan.isSealed });
+  if (payee.card) contacts.keep(payee.account, payee.card);
 }
 
-async function planClaim(
+async function planDue({ session, account, access }: Governed, due: Due, amount: bigint): Promise<Plan> {
+  const note = `This pays ${claimWords(due)}${due.paid > 0n ? `, of which ${credits(due.paid)} is paid` : ""}. Then ${credits(due.left - amount)} is left to pay.`;
+  const { hasDebts } = session.connection;
+  if (due.isAhead && !hasDebts) throw new RangeError(NOT_AHEAD);
+  // A treasury's own key may only collect, and before version 4 only a collection names its month.
+  const collection = amount === due.left && !due.mandate?.held && collectionOfDue(due);
+  if (collection && (access.board.areOfficers || !hasDebts))
+    return { operation: collection, reference: due.name, note };
+  if (access.board.areOfficers) throw new RangeError(ONLY_APPROVED);
+  return { ...(await planPart(session, paymentOf(account, debtOf(due), due.paid, amount))), note };
+}
+
+/** The member has been shown what is paid, so an equal part before it needs no warning. */
+const planPart = async ({ outbox }: Session, operation: PayDebt): Promise<Plan> => ({
+  operation,
+  reference: operation.debt.name,
+  after: await outbox.lastPaid(operation),
+});
+
+const recentLines = (own: Governed) => own.session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES);
+
+/** The member's payments to that payee under that name, the newest first. */
+export async function paymentsCalled(
   own: Governed,
-  recipient: bigint,
-  terms: Terms,
-  owed: readonly Due[],
+  payee: bigint,
+  name: string,
   lines: readonly Line[],
-): Promise<Plan> {
-  const { session, account } = own;
-  const { amount, reference, made, month } = terms;
-  const code = claimCodeIn(made);
-  const left = owed.reduce((sum, due) => sum + due.left, 0n);
-  if (amount > left && (!code || code.debtor === account))
-    throw new RangeError(
-      left > 0n ? `Only ${credits(left)} is left of “${reference}”.` : `Nothing is left to pay of “${reference}”.`,
-    );
-  const note = owed[0]
-    ? `This goes to ${claimWords(owed[0])}${owed.length > 1 ? " first" : ""}. Then ${credits(left - amount)} is left to pay.`
-    : "This is an invoice that others may pay too. The ledger refuses more than is left of it.";
-  const meant = owed.find((due) => due.month === month) ?? owed[0];
-  const byHand = meant && (await paidByHand(session, meant));
-  const wary = (plan: Plan): Plan =>
-    byHand ? { ...plan, warnings: [byHand, ...plan.warnings], isRepeat: true } : plan;
-  // Only as the request that it is will the ledger pay it once.
-  if (made !== undefined && !code) return wary({ ...(await planTransfer(own, recipient, terms, [], lines)), note });
-  const collection = meant?.left === amount && !meant.mandate?.held && collectionOfDue(meant);
-  if (collection)
-    return wary({ operation: collection, note: `This pays the rest of ${claimWords(meant)}.`, warnings: [] });
-  const operation = {
-    kind: "payRequest",
-    recipient,
-    amount,
-    reference,
-    made: made ?? claimCode(account),
-  } as const;
+): Promise<Line[]> {
+  const { references } = own.session;
+  const paid = lines.filter(({ flow, counterparty }) => flow === "paid" && counterparty === payee);
+  await references.open(paid);
+  return paid.filter((line) => isSameName(references.textOf(line) ?? line.reference, name));
+}
+
+/** A payment under an invoice's name that came before the invoice. */
+async function uncountedFor(own: Governed, { creditor, name, paid }: Due): Promise<Line | undefined> {
+  const named = await paymentsCalled(own, creditor, name, await recentLines(own).catch(() => []));
+  return named.reduce((sum, { amount }) => sum + amount, 0n) > paid ? named.at(-1) : undefined;
+}
+
+/** The newest payment of the very same since that time, and a warning if there may be another. */
+async function paymentLike(own: Governed, payee: Payee, { amount, reference }: Terms, since: bigint) {
+  const lines = await recentLines(own).catch(() => undefined);
+  const alike = (lines ?? []).filter(
+    (line) =>
+      line.flow === "paid" && line.counterparty === payee.account && line.amount === amount && line.time >= since,
+  );
+  const [same] = await paymentsCalled(own, payee.account, reference, alike);
+  const unread = alike.find((line) => own.session.references.textOf(line) === undefined);
+  const doubt =
+    unread && `You paid them as much on ${when(unread.time)}, with a reference that this device cannot read.`;
+  return { same, doubt: lines ? doubt : NO_STATEMENT };
+}
+
+const repeatWords = ({ time, position }: Paid) =>
+  `You have paid the very same already: on ${when(time)}, at position ${position}. Go on only if you mean to pay a second time.`;
+
+/** The ledger keeps no record of a transfer, so only the statement shows one that was made while the dialog was open. */
+const checkAgainst =
+  (shown: Paid | undefined, session: Session, payee: Payee, terms: Terms, since: bigint) => async () => {
+    // Without an answer the payment cannot be signed either, and the outbox says so.
+    const own = await session.read(session.account).catch(() => undefined);
+    const { same } = own ? await paymentLike(own, payee, terms, since) : {};
+    if (same && same.position !== shown?.position)
+      throw new RangeError(`Nothing was sent: the very same has been paid meanwhile, on ${when(same.time)}.`);
+  };
+
+/** @param since an equal payment before then was for an earlier month */
+async function planTransfer(own: Governed, payee: Payee, terms: Terms, since: bigint): Promise<Plan> {
+  const { session } = own;
+  const { amount, reference } = terms;
+  const operation = { kind: "transfer", recipient: payee.account, amount, reference } as const;
   const after = await session.outbox.lastPaid(operation);
-  const { same, unread } = await paymentsLike(session, recipient, terms, lines);
-  const earlier = same ?? after;
-  return wary({
+  const { same, doubt } = await paymentLike(own, payee, terms, since);
+  const earlier = same ?? (after && after.time >= since ? after : undefined);
+  const isSealed =
+    reference !== "" &&
+    !terms.isPublic &&
+    isSecureContext &&
+    !(await hasPublicName(session.member, operation, session.connection.once));
+  return {
     operation,
-    note,
-    warnings: [
-      earlier ? `You paid an equal part on ${when(earlier.time)}. Go on only if you mean to pay another.` : unread,
-    ],
+    reference,
+    isSealed,
+    warnings: [earlier ? repeatWords(earlier) : doubt],
     isRepeat: earlier !== undefined,
     after,
-  });
-}
-
-/** The warning, if a payment under another name may have been that month of rent. */
-async function paidByHand({ member, connection }: Session, due: Due): Promise<string | undefined> {
-  const collection = collectionOfDue(due);
-  if (!collection) return undefined;
-  return new RentWatch(member, connection.once).doubtsOf([collection]).then(
-    (doubts) => {
-      const line = doubts.get(collection)?.line;
-      return line && secondTimeWords(line, claimWords(due));
-    },
-    () => "No node gave your statement, so the page cannot tell whether you have paid this month by hand.",
-  );
-}
-
-const secondTimeWords = ({ amount, time }: Line, what: string) =>
-  `You paid them ${credits(amount)} on ${when(time)}. If that was ${what}, this pays it a second time.`;
-
-/** The newest of the lines that paid the very same, and a warning of one that may have. */
-async function paymentsLike(
-  { references }: Session,
-  recipient: bigint,
-  { amount, reference }: Terms,
-  lines: readonly Line[],
-) {
-  const alike = lines.filter(
-    (line) => line.flow === "paid" && line.counterparty === recipient && line.amount === amount,
-  );
-  await references.open(alike);
-  const unread = alike.find((line) => references.textOf(line) === undefined);
-  return {
-    same: alike.find((line) => isSameName(references.textOf(line) ?? line.reference, reference)),
-    unread: unread && `You paid them as much on ${when(unread.time)}, with a reference that this device cannot read.`,
+    check: checkAgainst(same, session, payee, terms, since),
   };
 }
 
-async function planRent(
-  { connection, references }: Session,
-  rent: Rent,
-  all: readonly Rent[],
-  lines: readonly Line[],
-): Promise<Plan> {
-  const { name, held, nextMonth } = rent.mandate;
-  const what = `“${name}” for ${monthWords(rent.month)}`;
-  if (rent.isPaid) throw new RangeError(`${what} is paid already. A further payment needs another reference.`);
-  if (!rent.isDue) {
-    throw new RangeError(`This would count as “${name}” for ${monthWords(nextMonth)}. Give it another reference.`);
-  }
-  if (held) throw new RangeError(`Confirm or stop “${name}” first, under Monthly payments.`);
-  await references.open(lines.filter(({ counterparty }) => counterparty === rent.mandate.recipient));
-  const line = lookalikeOf(
-    rent,
-    all.map(({ mandate }) => mandate),
-    lines,
-    "paid",
-    connection.client.verifier,
-    (each) => references.textOf(each),
-  );
+async function planLink(own: Governed, payee: Payee, terms: Terms): Promise<Plan> {
+  const { session, account } = own;
+  const { amount, reference, made = 0n } = terms;
+  const { client, once } = session.connection;
+  const request = { kind: "request", creditor: payee.account, name: reference, amount, made } as const;
+  const book = session.bookOf(account);
+  // What was paid before the link was made was for something else.
+  const since = book.isDated(request) ? (made + 1n) * 1000n : 0n;
+  const asOfOld = { kind: "payRequest", recipient: payee.account, amount, reference, made } as const;
+  const [{ same, doubt }, old] = await Promise.all([
+    paymentLike(own, payee, terms, since),
+    paymentOfOldRequest(client, account, asOfOld, once),
+  ]);
+  const earlier = same ?? old;
   return {
-    operation: collectionOf(rent, connection),
-    note: `This is ${what}, which then cannot be collected as well.`,
-    warnings: [line && secondTimeWords(line, what)],
-    isRepeat: line !== undefined,
-  };
-}
-
-async function planTransfer(
-  { session }: Governed,
-  recipient: bigint,
-  { amount, reference, made }: Terms,
-  rents: readonly Rent[],
-  lines: readonly Line[],
-): Promise<Plan> {
-  const transfer = { kind: "transfer", recipient, amount, reference } as const;
-  const after = await session.outbox.lastPaid(transfer);
-  const { client, once, isInVersion1 } = session.connection;
-  const asked = made === undefined ? undefined : ({ ...transfer, kind: "payRequest", made } as const);
-  const [search] = await Promise.allSettled([asked && paymentOfOldRequest(client, session.account, asked, once)]);
-  const old = search.status === "fulfilled" ? search.value : undefined;
-  const { same, unread } = await paymentsLike(session, recipient, transfer, lines);
-  const earlier = same ?? old ?? after;
-  const request = isInVersion1 ? undefined : asked;
-  // The ledger would refuse either as a request, so if the member goes on it is a plain transfer.
-  const status = request && (await requestStatus(client, session.account, request, once));
-  const isNamePaid = status?.paid !== undefined;
-  const isForgotten = search.status === "rejected" || status?.isForgotten;
-  const operation = request && !isNamePaid && !isForgotten ? request : transfer;
-  const lookalikes = rents.filter(({ mandate }) => mandate.amount === amount || isSameName(mandate.name, reference));
-  return {
-    operation,
-    warnings: [
-      earlier &&
-        `You have paid the very same already: on ${when(earlier.time)}, at position ${earlier.position}. Go on only if you mean to pay a second time.`,
-      !earlier && unread,
-      !earlier &&
-        isNamePaid &&
-        "You have paid a request for the very same before. Go on only if you mean to pay a second time.",
-      !earlier &&
-        isForgotten &&
-        "This request is so old that the ledger cannot tell whether you have paid it. Look at your statement first.",
-      ...lookalikes.map(({ mandate: { name }, month, isDue, isPaid }) =>
-        isDue
-          ? `${accountName(recipient)} can still collect “${name}” for ${monthWords(month)} as well. If this is meant as that, cancel, and press “Pay this month's” instead.`
-          : isPaid && `“${name}” for ${monthWords(month)} is paid already. This is a further payment.`,
-      ),
-    ],
-    isRepeat: earlier !== undefined || isNamePaid,
-    after: operation === transfer ? after : old,
+    operation: paymentOf(account, request, 0n, amount),
+    reference,
+    warnings: [earlier ? repeatWords(earlier) : doubt],
+    isRepeat: earlier !== undefined,
+    after: old,
+    // The ledger itself refuses a second payment of the link.
+    check: async () =>
+      (await book.hasPaid(request).catch(() => true)) ? undefined : checkAgainst(same, session, payee, terms, since)(),
   };
 }

@@ -5,7 +5,6 @@ import {
   accountName,
   equal,
   isLocked,
-  mistakenRow,
   NoAnswer,
   PaymentRun,
   payRun,
@@ -35,6 +34,7 @@ import {
 } from "../words.ts";
 import { reviewChange } from "./change.tsx";
 import { Who } from "./payee.tsx";
+import { runWarnings } from "./run-warnings.tsx";
 import { SheetField } from "./sheet-field.tsx";
 
 const MAX_SHOWN_ROWS = 500;
@@ -56,15 +56,7 @@ function RunFields() {
   );
 }
 
-async function runIn({ connection }: Session, field: Fields, data: FormData): Promise<PaymentRun> {
-  const run = new PaymentRun(field("name"), await rowsIn(data));
-  if (connection.isInVersion1 && run.rows.some(({ reference }) => reference)) {
-    throw new RangeError(
-      "Until this network has moved to version 2, rows can have no reference. Rename that column to note.",
-    );
-  }
-  return run;
-}
+const runIn = async (field: Fields, data: FormData) => new PaymentRun(field("name"), await rowsIn(data));
 
 function Payees({ session, rows, payer }: { session: Session; rows: readonly Row[]; payer: Account }) {
   const total = totalOf(rows);
@@ -98,9 +90,10 @@ function Payees({ session, rows, payer }: { session: Session; rows: readonly Row
 /** The run is made from the officer's own copy of the rows, so two votes add up only if their files agree. */
 export function ApproveRun({ session, account }: Governed) {
   const review = async (field: Fields, data: FormData) => {
-    const asked = await runIn(session, field, data);
+    const asked = await runIn(field, data);
     const { value: known, accountCount } = await session.connection.read(queries.run(account, asked.id.name));
-    const { access, record } = await session.read(account);
+    const treasury = await session.read(account);
+    const { access, record } = treasury;
     const run = runAsKnown(asked, known, access);
     const progress = known && progressOf(known);
     if (progress && (progress.paid === progress.rows || !equal(known.id.root, run.id.root))) {
@@ -121,11 +114,12 @@ export function ApproveRun({ session, account }: Governed) {
       { kind: "vote", account, motion: { kind: "grant", mandate } },
       "Approve it",
     );
+    const warnings = await runWarnings(treasury, run, known !== undefined);
     const payees = <Payees key="payees" session={session} rows={run.rows} payer={record} />;
     return {
       ...question,
       title: `Approve “${run.id.name}”?`,
-      says: [...question.says, "The treasury can then send it.", payees],
+      says: [...warnings, ...question.says, "The treasury can then send it.", payees],
     };
   };
   return (
@@ -167,24 +161,19 @@ export function SendRun({ session }: { session: Session }) {
   };
   const review = async (field: Fields, data: FormData): Promise<Question> => {
     report.value = "";
-    const run = await runIn(session, field, data);
-    const [rows, { access, record, time }] = await Promise.all([
+    const run = await runIn(field, data);
+    const [rows, treasury] = await Promise.all([
       unpaidRows(member, run, { ...connection.once, besideRent: true }),
       session.read(session.account),
     ]);
+    const { access, record } = treasury;
     if (rows.length === 0) throw paidBefore(run);
     if (isLocked(access)) throw new RangeError(LOCKED);
-    const rent = mistakenRow(run, record, time);
     return {
       title: `Pay “${run.id.name}”?`,
       says: [
         "It is paid at once, and cannot be taken back.",
-        rent >= 0 && (
-          <Warning key="rent">
-            Row {figure(rent + 1)} looks like a monthly payment, but would not count as this month's, which can be
-            collected as well.
-          </Warning>
-        ),
+        ...(await runWarnings(treasury, run, rows.length < run.rows.length)),
         rows.length < run.rows.length &&
           `The file's other ${counted(run.rows.length - rows.length, "row")} were paid before.`,
         <Payees key="payees" session={session} rows={rows} payer={record} />,

@@ -10,7 +10,7 @@ import {
   type Vote,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
-import { ConfirmedForm } from "../confirmation.tsx";
+import { ConfirmedForm, type Question } from "../confirmation.tsx";
 import { generateKey } from "../device-key.ts";
 import { Loaded } from "../parts.tsx";
 import type { Guarded, Session } from "../session.ts";
@@ -19,11 +19,21 @@ import { reviewChange, VoteButton } from "./change.tsx";
 import { reviewClaimChange } from "./claims.tsx";
 import { Code } from "./codes.tsx";
 import { reviewBylaws } from "./elections.tsx";
-import { reviewInvoice } from "./invoices.tsx";
+import { reviewByName, reviewTreasurysDebt } from "./invoices.tsx";
 import { withKeyFile } from "./key-file.tsx";
 import { reviewMonthly } from "./mandates.tsx";
 
 const isRun = (motion: Motion) => motion.kind === "grant" && motion.mandate.kind === "forRun";
+
+function reviewAgreement(session: Session, account: bigint, motion: Motion): Promise<Question> {
+  if (motion.kind === "grant" && motion.mandate.kind === "monthly")
+    return reviewMonthly(session, account, motion.mandate);
+  if (motion.kind === "pay") return reviewByName(session, account, motion);
+  if (motion.kind === "payDebt") return reviewTreasurysDebt(session, account, motion);
+  if (motion.kind === "claim") return reviewClaimChange(session, account, motion.change);
+  if (motion.kind === "bylaws") return reviewBylaws(session, account, motion.bylaws);
+  return reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
+}
 
 export function Votes({ session, account, access }: Guarded) {
   const { keys, board, votes, pending, pause } = access;
@@ -44,16 +54,6 @@ export function Votes({ session, account, access }: Guarded) {
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: ownKey } as const].some((each) =>
       isSameMotion(each, motion),
     );
-  const agree = (motion: Motion) =>
-    motion.kind === "grant" && motion.mandate.kind === "monthly"
-      ? reviewMonthly(session, account, motion.mandate)
-      : motion.kind === "pay"
-        ? reviewInvoice(session, account, motion)
-        : motion.kind === "claim"
-          ? reviewClaimChange(session, account, motion.change)
-          : motion.kind === "bylaws"
-            ? reviewBylaws(session, account, motion.bylaws)
-            : reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
   const nameOf = (place: bigint) => {
     const key = keys[Number(place)];
     if (key) return place === voter ? "This device" : `The device ${keyWords(key)}`;
@@ -76,7 +76,9 @@ export function Votes({ session, account, access }: Guarded) {
                 </small>
               )}
             </span>
-            {mayAgree(vote.motion) && <ConfirmedForm button="Agree" quiet review={() => agree(vote.motion)} />}
+            {mayAgree(vote.motion) && (
+              <ConfirmedForm button="Agree" quiet review={() => reviewAgreement(session, account, vote.motion)} />
+            )}
           </li>
         ))}
       </ul>
