@@ -42,6 +42,7 @@ test("late on 31 January in Los Angeles the rent is January's, and so is the sta
   await test.step("nor is a payment by hand taken for February's", async () => {
     await landlord.rentsFrom(tenant, "Garage", 50n, JANUARY + 1n);
     await phone.submit({ "To account": tenant.number, Credits: "50", Reference: "garage" }, "Review");
-    await expect(phone.page.getByRole("alert")).toContainText(`would count as “Garage” for Feb ${YEAR}`);
+    await expect(phone.dialog.getByLabel(`“Garage” for Feb ${YEAR}`)).not.toBeChecked();
+    await expect(phone.dialog.getByLabel("Something else")).toBeDisabled();
   });
 });

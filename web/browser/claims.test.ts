@@ -41,7 +41,7 @@ test("an invoice is paid in parts by two payers, never beyond its amount, and re
   await expect(bakers.card("Invoices and arrears")).toContainText("30 credits in arrears");
   await bakers.look("owed");
   await anns.confirm();
-  await expect(anns.log).toContainText(/Refused.*more than is left/);
+  await expect(anns.log).toContainText(/Refused.*20 credits has been paid of it by now/);
   await anns.press("Close");
   await anns.submit({ "How much you pay": "30" }, "Pay it");
   await agree(anns);
@@ -50,7 +50,7 @@ test("an invoice is paid in parts by two payers, never beyond its amount, and re
 
   await bakers.unfold("Your invoices that have ended");
   await openFirstOf(bakers, "Ended");
-  await bakers.submit({ "The refund, in all": "10" }, "Refund it");
+  await bakers.submit({ "How much you refund": "10" }, "Refund it");
   await agree(bakers);
   await openFirstOf(bakers, "You owe");
   await bakers.press("Pay it");
@@ -174,6 +174,102 @@ test("a request that is named like an invoice is paid once from two devices", as
   expect((await ann.state())?.balance).toBe(970n);
 });
 
+test("a part of an invoice is paid once from two open dialogs", async ({ town }) => {
+  const [ann, roofer] = [await town.enrol(), await town.enrol()];
+  await bills(roofer, ann, "Roof", 80n);
+  const [laptop, phone] = [await (await ann.addsDevice()).phone(), await ann.phone()];
+  for (const device of [phone, laptop]) {
+    await device.unfold("Invoices to you (1)");
+    await openFirstOf(device, "Asked of you");
+    await device.submit({ "How much you pay": "40" }, "Pay it");
+    await expect(device.dialog).toContainText("Then 40 credits is left");
+  }
+  await agree(phone);
+  await town.network.settle();
+  await laptop.confirm();
+  await expect(laptop.log).toContainText(/Refused.*40 credits has been paid of it by now/);
+  await laptop.look("meanwhile");
+  expect((await ann.state())?.balance).toBe(960n);
+});
+
+test("a partly paid invoice is refunded in two steps, and shows that", async ({ town }) => {
+  const [ann, baker] = [await town.enrol(), await town.enrol()];
+  await bills(baker, ann, "Cake", 80n);
+  await ann.does({ kind: "transfer", recipient: baker.account, amount: 50n, reference: "Cake" });
+  const bakers = await baker.phone();
+  await openFirstOf(bakers, "Owed to you");
+  await bakers.submit({ "How much you refund": "10" }, "Refund it");
+  await agree(bakers);
+  await expect(listOf(bakers, "Owed to you")).toContainText(
+    "10 credits of that is refunded, of which you still owe 10",
+  );
+  await openFirstOf(bakers, "You owe");
+  await bakers.press("Pay it");
+  await agree(bakers);
+
+  await bakers.submit({ "How much you refund": "5" }, "Refund it");
+  await expect(bakers.dialog).toContainText("5 credits more than the 10 credits");
+  await agree(bakers);
+  await expect(listOf(bakers, "You owe")).toContainText("5 credits left of 15");
+  await ann.does({ kind: "transfer", recipient: baker.account, amount: 30n, reference: "Cake" });
+  await bakers.unfold("Your invoices that have ended");
+  await expect(listOf(bakers, "Ended")).toContainText(/80 credits paid of 80.*15 credits of that is refunded/);
+  await bakers.look("refunded");
+});
+
+test("an invoice to anybody no longer asks for what is paid of it", async ({ town }) => {
+  const [ann, ben, choir] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  await choir.does(changeClaim(choir.account, "bill", { party: undefined, name: "Piano", amount: 60n }));
+  const [anns, bens, choirs] = [await ann.phone(), await ben.phone(), await choir.phone()];
+  await openFirstOf(choirs, "Owed to you");
+  const link = await choirs.link("The invoice's link");
+  for (const phone of [anns, bens]) await phone.paste(link);
+  await anns.submit({ "How much you pay": "40" }, "Review");
+  await agree(anns);
+  await expect(anns.page.getByLabel("How much you pay")).toHaveValue("20");
+
+  await bens.press("Review");
+  await bens.confirm();
+  await expect(bens.card("Pay")).toContainText("40 credits has been paid of it");
+  await bens.look("partly-paid");
+  await bens.press("Close");
+  await expect(bens.page.getByLabel("How much you pay")).toHaveValue("20");
+  await bens.press("Review");
+  await agree(bens);
+  await expect(bens.card("Pay")).toContainText("Already paid");
+  await expect(bens.page.getByLabel("How much you pay")).toBeHidden();
+  expect((await choir.state())?.balance).toBe(1_060n);
+});
+
+test("officers pay a month of rent by naming it, though they typed another reference", async ({ town }) => {
+  const [ann, ben, hall, landlord] = [await town.enrol(), await town.enrol(), await town.enrol(), await town.enrol(0n)];
+  await hall.names([ann, ben], 0n);
+  const terms = { name: "Hall", recipient: landlord.account, amount: 500n, nextMonth: 0n };
+  const mandate = { kind: "monthly", key: hall.key.publicKey, ...terms } as const;
+  for (const officer of [ann, ben]) await officer.votes({ kind: "grant", mandate }, hall);
+  const [anns, bens] = [await ann.phone(), await ben.phone()];
+  for (const officer of [anns, bens]) {
+    await officer.open("Keys");
+    await officer.submit({ "Of which account": hall.number }, "Show it");
+  }
+  await anns.unfold("Approve an invoice");
+  await anns.submit(
+    { "The invoice's number": "No. 1", "Who sent it": landlord.number, "Its sum": "500" },
+    "Check the invoice",
+  );
+  await anns.dialog.getByRole("radio").first().check();
+  await anns.confirm();
+  await expect(anns.log).toContainText("Vote counted");
+  await bens.press("Agree");
+  await expect(bens.dialog).toContainText("“Hall” for");
+  await agree(bens);
+
+  await expect(anns.log).toContainText("Vote ended");
+  await town.network.settle();
+  expect(await new Dues(landlord.client, landlord.account, { party: hall.account }).owedTo()).toEqual([]);
+  expect((await landlord.state())?.balance).toBe(500n);
+});
+
 test("an invoice warns of an equal payment that came before it", async ({ town }) => {
   const [ann, baker] = [await town.enrol(), await town.enrol()];
   await ann.does({ kind: "transfer", recipient: baker.account, amount: 7n, reference: "No. 9" });
@@ -182,7 +278,7 @@ test("an invoice warns of an equal payment that came before it", async ({ town }
   await anns.unfold("Invoices to you (1)");
   await openFirstOf(anns, "Asked of you");
   await anns.press("Pay it");
-  await expect(anns.dialog).toContainText(/You paid an equal part.*Pay once more/);
+  await expect(anns.dialog).toContainText(/7 credits under this name.*does not count.*Pay once more/);
 });
 
 test("what is typed for one invoice does not appear in another", async ({ town }) => {

@@ -1,7 +1,8 @@
 /** A payment that has a name is paid once, from any device. Any other repeat gets a warning. */
 import { expect } from "@playwright/test";
-import { PaymentRun } from "../src/index.ts";
-import { test } from "./town.ts";
+import { monthWords } from "../page/words.ts";
+import { PaymentRun, payRun } from "../src/index.ts";
+import { test, thisMonth } from "./town.ts";
 
 test("a request that is paid says so on a second device, and is not paid again from a review that was left open", {
   tag: "@firefox",
@@ -25,6 +26,87 @@ test("a request that is paid says so on a second device, and is not paid again f
   await second.press("Pay it a second time");
   await second.press("Pay once more");
   await expect(second.balance).toHaveText("976 credits");
+});
+
+test("a new link on the terms of a paid one is paid once, from two devices", async ({ town }) => {
+  const [bob, erins] = [await town.enrol(), await (await town.enrol()).phone()];
+  const [laptop, phone] = [await (await bob.addsDevice()).phone(), await bob.phone()];
+  const newLink = async () => {
+    await erins.submit({ "How much": "12", "What for": "Eggs" }, "Make a request");
+    const link = await erins.link("Your request's link");
+    await erins.press("Done");
+    return link;
+  };
+  await phone.paste(await newLink());
+  await phone.press("Pay now");
+  await phone.saved();
+  await town.network.settle();
+  // Links are dated by the second.
+  await erins.page.waitForTimeout(1_000);
+
+  const link = await newLink();
+  for (const device of [phone, laptop]) {
+    await device.paste(link);
+    await expect(device.dialog).toContainText("12 credits");
+  }
+  await phone.confirm();
+  await phone.saved();
+  await town.network.settle();
+  await laptop.confirm();
+  await expect(laptop.log).toContainText(/Refused.*paid already/);
+  await laptop.paste(link);
+  await expect(laptop.card("Pay")).toContainText("Already paid");
+  expect((await bob.state())?.balance).toBe(976n);
+});
+
+test("a request that is paid by hand while its dialog is open is not paid again", async ({ town }) => {
+  const [bob, erin] = [await town.enrol(), await town.enrol()];
+  const link = await town.network.commons("link", "request", erin.number, "12", "--reference", "Eggs");
+  const [laptop, phone] = [await (await bob.addsDevice()).phone(), await bob.phone()];
+  await laptop.paste(link.trim());
+  await expect(laptop.dialog).toContainText("12 credits");
+  await phone.submit({ "To account": erin.number, Credits: "12", Reference: "eggs" }, "Review");
+  await phone.confirm();
+  await phone.saved();
+  await town.network.settle();
+
+  await laptop.confirm();
+  await expect(laptop.dialog).toContainText("the very same has been paid meanwhile");
+  expect((await bob.state())?.balance).toBe(988n);
+});
+
+test("officers hear that a run's rows were paid under another name, and that a row stands twice", async ({ town }) => {
+  const [treasury, worker, other, ann] = [
+    await town.enrol(),
+    await town.enrol(),
+    await town.enrol(),
+    await town.enrol(),
+  ];
+  await payRun(treasury, new PaymentRun("Wages Jan", [{ recipient: worker.account, amount: 70n }]));
+  await treasury.names([ann, other], 0n);
+  const anns = await ann.phone();
+  await anns.open("Keys");
+  await anns.submit({ "Of which account": treasury.number }, "Show it");
+  await anns.unfold("Approve a pay run");
+  const rows = `account,credits\n${worker.number},70\n${other.number},30\n${other.number},30\n`;
+  await anns.submitRun("Wages January", rows, "Approve the run");
+
+  await expect(anns.dialog).toContainText(/1 row may have been paid before.*Row 1, 70 credits.*as “Wages Jan”/);
+  await expect(anns.dialog).toContainText(/1 row would pay the same twice.*Row 3, 30 credits.*same as row 2/);
+  await anns.look("repeats");
+});
+
+test("stopping a rent leaves this month owed, and says so first", async ({ town }) => {
+  const [ann, landlord] = [await town.enrol(), await town.enrol()];
+  await ann.rentsFrom(landlord, "Rent", 300n);
+  const anns = await ann.phone();
+  await anns.press("Stop it");
+  await expect(anns.dialog).toContainText(`300 credits for ${monthWords(thisMonth())} stays owed`);
+  await anns.confirm();
+  await anns.saved();
+
+  await expect(anns.mandates).toHaveCount(0);
+  await expect(anns.page.getByRole("list", { name: "You owe" })).toContainText("300 credits left");
 });
 
 test("an equal payment from another device gets a warning, however its reference is spelt", async ({ town }) => {
@@ -106,9 +188,7 @@ test("a rent is not set up again under another spelling", async ({ town }) => {
   await expect(phone.card("Monthly payments")).toContainText("There is a payment called “Rent” already");
 });
 
-test("a rent that was paid by hand is not collected as well, and both sides are warned of a payment that only looks like it", async ({
-  town,
-}) => {
+test("a rent that was paid by hand is not collected as well, whatever its reference", async ({ town }) => {
   const [ann, ben, landlord] = [await town.enrol(), await town.enrol(), await town.enrol()];
   for (const tenant of [ann, ben]) await tenant.rentsFrom(landlord, "Rent", 300n);
   const [anns, bens, landlords] = [await ann.phone(), await ben.phone(), await landlord.phone()];
@@ -120,17 +200,23 @@ test("a rent that was paid by hand is not collected as well, and both sides are 
   await landlords.submit({ "From account": ann.number }, "Collect");
   await expect(landlords.page.getByRole("main")).toContainText("Nothing is due");
   await anns.submit({ "To account": landlord.number, Credits: "300", Reference: "RENT" }, "Review");
-  await expect(anns.page.getByRole("alert")).toContainText("is paid already");
+  await expect(anns.dialog.getByLabel("Something else")).toBeDisabled();
 
-  await bens.submit({ "To account": landlord.number, Credits: "300", Reference: "Flat 2" }, "Review");
-  await expect(bens.dialog).toContainText("can still collect “Rent”");
-  await bens.look("like-the-rent");
-  await bens.confirm();
-  await bens.saved();
-  await town.network.settle();
-  await landlords.submit({ "From account": ben.number }, "Collect");
-  await expect(landlords.dialog).toContainText(/paid you 300 credits on .* takes it a second time/);
-  await landlords.look("collect");
+  for (const [Reference, choice, owed] of [
+    ["Deposit", "Something else", "Collect 300 credits"],
+    ["Flat 2", `“Rent” for ${monthWords(thisMonth())}`, "Nothing is due"],
+  ] as const) {
+    await bens.submit({ "To account": landlord.number, Credits: "300", Reference }, "Review");
+    await bens.dialog.getByLabel(choice).check();
+    await bens.look(Reference);
+    await bens.confirm();
+    await bens.saved();
+    await town.network.settle();
+    await landlords.page.reload();
+    await landlords.unfold("Collect a monthly payment");
+    await landlords.submit({ "From account": ben.number }, "Collect");
+    await expect(landlords.page.getByRole("main")).toContainText(owed);
+  }
 });
 
 test("a tenant sees that the rent bounced, and the landlord sees who has not paid, on any device", {

@@ -2,13 +2,18 @@ import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { FolderStore } from "../src/folder-store.ts";
 import {
+  AlreadyPaid,
   Client,
   changeClaim,
-  LooksPaid,
+  type Due,
+  Dues,
+  LooksLikeRent,
   Member,
   monthOf,
   Outbox,
+  type Paid,
   parseKeyFile,
+  paymentOfDue,
   provePossession,
   SigningKey,
   statement,
@@ -104,14 +109,16 @@ test("a sealed reference gets past none of the checks against paying twice", asy
   await network.commons("mandate", "monthly", "Shed", "bob", "40", "--as", "alice");
   await network.settle();
 
-  const outbox = new Outbox(bob, new FolderStore(info.outputPath("outbox")));
-  const rent = { kind: "collect", payer: 0n, recipient: 1n, amount: 40n, month: monthOf(BigInt(Date.now())) } as const;
-  await expect(outbox.act({ ...rent, name: "garage" })).rejects.toThrow(LooksPaid);
-  await outbox.act({ ...rent, name: "Shed" });
+  const outbox = new Outbox(network.member("alice"), new FolderStore(info.outputPath("outbox")));
+  const byHand = { kind: "transfer", recipient: 1n, amount: 40n } as const;
+  await expect(outbox.act({ ...byHand, reference: "For the shed" })).rejects.toThrow(LooksLikeRent);
+  const { action } = await outbox.act({ ...byHand, reference: "shed" });
+  expect(action.operation).toMatchObject({ debt: { kind: "month", name: "Shed", month: monthOf(BigInt(Date.now())) } });
+  await expect(outbox.act({ ...byHand, reference: "shed" })).rejects.toThrow(AlreadyPaid);
   await expect(alice.balance).toHaveText("951 credits");
 });
 
-test("a library doubts the rest of a month that was paid by hand, though its rent was set up anew", async ({
+test("a library offers the rest of a month, though its rent was set up anew, and pays an equal part only on purpose", async ({
   network,
 }, info) => {
   const month = monthOf(BigInt(Date.now()));
@@ -121,12 +128,23 @@ test("a library doubts the rest of a month that was paid by hand, though its ren
     "pay bob 30 --reference Loft",
     "mandate cancel Loft",
     `mandate monthly Loft bob 120 --from ${next}`,
-    "pay bob 70 --reference Rest",
   ])
     await network.commons(...command.split(" "), "--as", "carol");
   await network.settle();
 
-  const outbox = new Outbox(network.member("bob"), new FolderStore(info.outputPath("outbox")));
-  const rest = { kind: "collect", payer: 2n, name: "Loft", recipient: 1n, amount: 70n, month } as const;
-  await expect(outbox.act(rest)).rejects.toMatchObject({ line: { amount: 70n } });
+  const carol = network.member("carol");
+  const outbox = new Outbox(carol, new FolderStore(info.outputPath("outbox")));
+  await expect(outbox.act({ kind: "transfer", recipient: 1n, amount: 70n, reference: "Rest" })).rejects.toMatchObject({
+    offers: [
+      { month, left: 70n },
+      { month: month + 1n, left: 120n, isAhead: true },
+    ],
+  });
+  const owed = () => new Dues(carol.client, carol.account).owedBy();
+  const payHalf = async (after?: Paid) => outbox.act(paymentOfDue((await owed())[0] as Due, 35n), after);
+  await payHalf();
+  const repeat = await payHalf().catch((error) => error);
+  expect(repeat).toBeInstanceOf(AlreadyPaid);
+  await payHalf(repeat.earlier);
+  expect(await owed()).toEqual([]);
 });

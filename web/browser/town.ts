@@ -135,4 +135,4 @@ export class Resident extends Member {
   }
 }
 
-const thisMonth = () => BigInt(12 * (new Date().getFullYear() - 1970) + new Date().getMonth());
+export const thisMonth = () => BigInt(12 * (new Date().getFullYear() - 1970) + new Date().getMonth());

@@ -91,7 +91,7 @@ test("a run that cannot go on says how much is paid, and a rent is not set up tw
   await review();
   await expect(bob.page.getByRole("alert")).toContainText("in this month already");
   await bob.submit({ "What it is": "Flat", "Who collects it": "2-92", "Each month": "300" }, "Review it");
-  await expect(bob.dialog).toContainText("“Rent” has ended, and is paid for this month");
+  await expect(bob.dialog).toContainText("“Rent” has ended, and is paid or owed for this month");
 
   const alice = network.member("alice");
   await alice.act(new PaymentRun("Wages", Array(300).fill({ recipient: 1n, amount: 3n })).batch(0));

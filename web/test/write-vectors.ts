@@ -11,6 +11,7 @@ import {
   genesisHeader,
   type Header,
 } from "../src/blocks.ts";
+import { paymentOf } from "../src/book.ts";
 import { markOf } from "../src/claims.ts";
 import { LineChain, LinePage, pageOf, walkPage } from "../src/lines.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
@@ -170,6 +171,13 @@ async function actions() {
       body: envelope,
     },
     { kind: "shareReferences", account: 9n, body: envelope },
+    paymentOf(7n, { kind: "invoice", creditor: 9n, name: "No. 7", debtor: undefined, secret: 5n }, 20n, 30n),
+    paymentOf(3n, { kind: "refund", creditor: 9n, name: "No. 7" }, 0n, 5n),
+    paymentOf(7n, { kind: "month", creditor: 9n, name: "Rent", month: 685n }, 0n, 450n),
+    {
+      ...paymentOf(7n, { kind: "request", creditor: 9n, name: "", amount: 12n, made: 1_800_000_000n }, 0n, 12n),
+      searched: true,
+    },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
   const post = signed.find(({ operation }) => operation.kind === "post") as Action;
@@ -180,6 +188,7 @@ async function actions() {
       vector(
         action.operation.kind +
           ("month" in action.operation ? " for a month" : "") +
+          ("debt" in action.operation ? ` of kind ${action.operation.debt.kind}` : "") +
           ("seal" in action.operation ? " with a seal" : ""),
         Action.encode(action),
         toHex(actionId(action)),
@@ -192,6 +201,7 @@ async function actions() {
     vector("an unknown operation", withOperation("7f02")),
     vector("a transfer of nothing", withOperation("01090000")),
     vector("a reference of 65 bytes", withOperation(`01090141${"78".repeat(65)}`)),
+    vector("a part of a request", withOperation("66070309000c01000b00")),
     vector("a flag of 2", withOperation("04014102")),
     vector("a name that is not UTF-8", withOperation("0403eda08001")),
     vector("a name of 101 bytes", withOperation(`0465${"41".repeat(101)}01`)),
