@@ -98,7 +98,7 @@ test("a sealed reference gets past none of the checks against paying twice", asy
     await expect(alice.log).toContainText(said);
     await alice.press("Close");
   };
-  await pay("2-92", "No. 8", "may name a rent or an invoice");
+  await pay("2-92", "No. 8", "It has been paid already");
   await pay("1-95", "Garage", "Saved: Pay 9 credits to 1-95");
 
   await alice.unfold("Set up a monthly payment");

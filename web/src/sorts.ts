@@ -80,6 +80,5 @@ export const SHARED_REFERENCES = byNumber(80, "accounts", KeyNumber);
 export const RUNS = ofAccount(4, fixed(16), RunRecord);
 export const REQUESTS = ofAccount(6, fixed(8), record({ made: varint, byRow: flag }));
 export const PAID_LINKS = ofAccount(39, record({ mark: fixed(8), made: KeyNumber }), Nothing);
-/** These two are empty from version 4 on. */
 export const OWED_THROUGH = ofAccount(36, ClaimKey, KeyNumber);
 export const CLAIMED_THROUGH = ofAccount(37, ClaimKey, KeyNumber);

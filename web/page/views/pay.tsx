@@ -1,5 +1,6 @@
 /** Paying: by number, by a request, or from contacts. All three end in the same confirmation. */
 import { useSignal } from "@preact/signals";
+import { useRef } from "preact/hooks";
 import {
   claimCodeIn,
   type Debt,
@@ -207,13 +208,17 @@ function OthersInvoice({ session, link, payee, debt }: RequestProps & { debt: De
     const lines = await session.linesSince(own, 0n, SEARCHED_LINES).catch(() => []);
     return (await paymentsCalled(own, payee.account, debt.name, lines)).reduce((sum, { amount }) => sum + amount, 0n);
   };
-  const answer = session.errands.value
+  const newest = session.errands.value
     .flatMap(({ action: { operation }, fate }) =>
       fate.kind === "receipted" && operation.kind === "payDebt" && isSameDebt(operation.debt, debt)
         ? { ...fate.entry.receipt.inclusion.outcome, operation }
         : [],
     )
     .at(-1);
+  // It holds after its notice has been closed.
+  const kept = useRef(newest);
+  kept.current = newest ?? kept.current;
+  const answer = kept.current;
   const view = (ownPart: bigint) => {
     if (answer?.verdict === "already paid" || answer?.verdict === "no such claim") return <NothingLeft />;
     const known =
