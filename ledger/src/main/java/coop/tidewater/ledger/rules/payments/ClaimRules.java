@@ -1,25 +1,21 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.claim.Debt;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
-
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** Making and ending claims (docs/MEMBERS.md). None of it moves a credit: {@link PaymentRules} pays them. */
 public final class ClaimRules {
@@ -128,7 +124,9 @@ public final class ClaimRules {
     private boolean isNameTaken(long creditor, ClaimKey invoice) {
         return claims.find(creditor, invoice).isPresent()
                 || (invoice.party() != ClaimKey.ANYBODY
-                        && claims.find(invoice.party(), invoice.withParty(creditor).withSlot(ClaimKey.REFUND))
+                        && claims.find(
+                                        invoice.party(),
+                                        invoice.withParty(creditor).withSlot(ClaimKey.REFUND))
                                 .isPresent());
     }
 
@@ -163,9 +161,12 @@ public final class ClaimRules {
         if (inAll > claim.amount() - claim.paid() || inAll < claim.forgiven()) {
             return Effect.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
         }
-        return key.isOfRent() && isUnconfirmed(creditor, change)
-                ? Effect.refused(Verdict.MANDATE_HELD)
-                : putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven());
+        if (key.isOfRent() && isUnconfirmed(creditor, change)) {
+            return Effect.refused(Verdict.MANDATE_HELD);
+        }
+        return debts.hasRoomFor(creditor, key, claim.withForgiven(inAll))
+                ? putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven())
+                : Effect.refused(Verdict.OVER_BUDGET);
     }
 
     /** One that has not begun is a debt only once a part of it is paid. */
@@ -181,7 +182,7 @@ public final class ClaimRules {
         return claims.find(creditor, change.key()).isEmpty()
                 && debts.of(change.party())
                         .rentCalled(change.name(), creditor)
-                        .filter(Mandate.Monthly::held)
+                        .filter(rent -> rent.held() && change.key().month() > claims.owedThrough(change.party(), rent))
                         .isPresent();
     }
 

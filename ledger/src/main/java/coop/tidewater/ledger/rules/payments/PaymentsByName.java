@@ -1,5 +1,11 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
@@ -8,20 +14,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import coop.tidewater.protocol.access.Mandate;
 import java.util.Map;
-import coop.tidewater.protocol.access.Months;
 import java.util.Objects;
-import coop.tidewater.protocol.action.Operation;
 import java.util.Optional;
 import java.util.OptionalLong;
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.action.SealedTransfer;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import coop.tidewater.protocol.action.Verdict;
+import java.util.stream.Stream;
 
 /**
  * One account's payments that give only a reference, such as transfers and rows. Each goes to what is owed under that name, the oldest
@@ -122,6 +122,13 @@ final class PaymentsByName {
                 || claims.mayHaveBesides(payer, sealed);
     }
 
+    /** The room that they need, for months that are paid in part. */
+    long bytes() {
+        return paid.entrySet().stream()
+                .mapToLong(each -> debts.bytesToWrite(each.getKey().creditor, each.getKey().key, each.getValue()))
+                .sum();
+    }
+
     void save() {
         paid.forEach((place, claim) -> debts.put(place.creditor, place.key, claim));
     }
@@ -193,6 +200,9 @@ final class PaymentsByName {
             return Verdict.NO_SUCH_CLAIM;
         }
         ClaimKey named = ClaimKey.of(payer, name, 0);
+        if (lost.doubtsRefundOf(payer, named.withParty(creditor))) {
+            return Verdict.CANNOT_TELL;
+        }
         boolean wasPaid = Stream.of(named.withSlot(ClaimKey.INVOICE), named.withSlot(ClaimKey.REFUND))
                 .anyMatch(key -> paid.containsKey(new Place(creditor, key))
                         || claims.find(creditor, key)
