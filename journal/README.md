@@ -286,6 +286,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [672](672-closed-spaces.md) Closed spaces: key epochs, groups, and keys that travel as posts
 - [673](673-references-are-not-sealed-yet.md) Why references are not sealed yet
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
+- [The page asks](v4-the-page-asks.md) It offers the debts to a payee, in place of guessing from amounts and dates
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
 - [674](674-a-removed-device-read-on.md) A removed device read a closed space's later posts
 - [675](675-three-faults-of-a-private-door.md) Three faults of a private door

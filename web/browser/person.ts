@@ -168,7 +168,10 @@ export class Person {
     await expectUsable(this.page);
     // There Playwright would add a style, which the page's policy forbids.
     if (test.info().project.name === "firefox") return;
-    await this.page.screenshot({ path: test.info().outputPath(`${name}.png`), fullPage: true });
+    await this.page.screenshot({
+      path: test.info().outputPath(`${name}.png`),
+      fullPage: !(await this.dialog.isVisible()),
+    });
     if (!partForReadme || !process.env.PICTURES) return;
     await this.page.setViewportSize({ ...PHONE.viewport, height: 600 });
     await partForReadme.evaluate((part) => {

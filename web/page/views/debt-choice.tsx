@@ -60,7 +60,7 @@ function Options({ offers, chosen, amount, reference, children }: Props) {
   const standing = ({ left, isAhead }: Due) =>
     amount > left
       ? `Only ${credits(left)} is left of it.`
-      : `${isAhead ? "Paid ahead. " : ""}Then ${amount === left ? "nothing" : credits(left - amount)} is left of it.`;
+      : `${isAhead ? "Not due yet. " : ""}Then ${amount === left ? "nothing" : credits(left - amount)} is left of it.`;
   // The ledger would take it for that rent.
   const isRentsName = offers.some(({ name }) => isSameName(name, reference));
   return (
