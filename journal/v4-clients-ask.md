@@ -38,6 +38,7 @@ Filing by the operation's own bytes looked natural and is wrong: a repeated comm
   and a failure to get it stops the approval. My first version resolved only accepted invoices, so the late officer fell back to the old operation, which had no mark of the first part. `officersPayEachMonthAndPartOnceHoweverTheyAsk` failed on that.
 - **Officers who ask in different ways** (by hand, by link, by `claim pay`) made different motions. A command now joins a pending motion on the same terms.
 - **A link without a reference and a wrong `--again`** passed as a plain transfer once last week's link no longer counted as a repeat. I found that while porting `SecondDeviceTest`, which now has the case.
+- **A program's `PayRequest`** became a dated request in my first outbox. The old manual says that equal terms count as one, so a program may sign its retry with a new time, and would have paid twice. Only a link's own debt is dated.
 - **A run with a row for a rent that is paid** was stopped whole, where the ledger only leaves that row out.
 
 ## What stays

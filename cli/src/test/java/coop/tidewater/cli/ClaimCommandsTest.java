@@ -47,8 +47,10 @@ class ClaimCommandsTest {
             assertThat(network.fails("mandate monthly Rent bob 50 --as carol --from " + first.plusMonths(1)))
                     .contains("has been paid for \"Rent\"", "--from " + first.plusMonths(2));
             network.succeeds("mandate monthly Rent bob 50 --as carol --from " + first.plusMonths(2));
-            assertThat(network.fails("pay bob 20 --reference Rent --as carol")).contains("--month " + first.plusMonths(2));
-            assertThat(network.fails("pay bob 20 --reference Rent --beside-rent --as carol")).contains("has not begun");
+            assertThat(network.fails("pay bob 20 --reference Rent --as carol"))
+                    .contains("--month " + first.plusMonths(2));
+            assertThat(network.fails("pay bob 20 --reference Rent --beside-rent --as carol"))
+                    .contains("has not begun");
             for (int month = 0; month < 2; month++) {
                 for (String officer : List.of("bob", "carol")) {
                     network.succeeds("claim pay alice Shop --for steward --as " + officer);
@@ -61,7 +63,8 @@ class ClaimCommandsTest {
             assertThat(network.fails("claim pay bob Rent --as carol")).contains("no such open claim");
             assertThat(network.succeeds("balance carol")).contains("has 900 credits");
             network.succeeds("claim pay alice Shop 10 --for steward --as bob");
-            assertThat(network.succeeds("claim pay alice Shop 10 --left 10 --for steward --as carol")).contains(": done");
+            assertThat(network.succeeds("claim pay alice Shop 10 --left 10 --for steward --as carol"))
+                    .contains(": done");
 
             Files.writeString(
                     network.folder.resolve("bills.csv"), "account,credits,reference\n1-95,301,Rent\n1-95,200,Rent\n");

@@ -1,5 +1,15 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.outbox.Intention;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.client.outbox.Sent;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.access.Months;
@@ -14,14 +24,11 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 
 /** Every payment says what it pays, so the command neither pays twice nor raises a false alarm. */
 @Timeout(300)
@@ -51,7 +58,8 @@ class NamedPaymentsTest {
         network.succeeds("mandate monthly Garage bob 20 --as alice");
         network.succeeds("pay bob 20 --reference Garage --as alice");
         String advice = "commons claim pay 1-95 'Garage' --month " + NOW.plusMonths(1);
-        assertThat(network.fails("pay bob 19 --reference Garage-next-month --as alice")).contains(advice);
+        assertThat(network.fails("pay bob 19 --reference Garage-next-month --as alice"))
+                .contains(advice);
         assertThat(network.fails("pay bob 3 --as alice")).contains(advice, "--beside-debts");
         assertThat(network.fails("claim pay bob Garage --as alice")).contains(advice);
         network.fails("claim pay bob Garage --month " + NOW.plusMonths(2) + " --as alice");
@@ -84,27 +92,50 @@ class NamedPaymentsTest {
     }
 
     @Test
+    void aProgramThatSignsItsRequestAgainWithANewTimePaysOnce() throws IOException {
+        try (var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            var verdicts = new ArrayList<Verdict>();
+            for (int attempt = 0; attempt < 2; attempt++) {
+                var request = new Operation.PayRequest(1, 12, "Eggs", Instant.now().getEpochSecond() + 60 * attempt);
+                Sent sent = new Outbox(client, folder.resolve("till" + attempt))
+                        .perform(Intention.of(0, network.wallet().key("alice").secret(), request));
+                verdicts.add(sent.receipt().outcome().verdict());
+            }
+
+            assertThat(verdicts).containsExactly(Verdict.DONE, Verdict.ALREADY_PAID);
+        }
+    }
+
+    @Test
     void aRequestThatWasPaidByHandIsNotPaidByItsLink() {
         String link = paying(request("Eggs", 12, -60), 12);
-        assertThat(onThePhone("pay 1-95 12 --reference Eggs --as alice").exitCode()).isZero();
+        assertThat(onThePhone("pay 1-95 12 --reference Eggs --as alice").exitCode())
+                .isZero();
 
         assertThat(network.fails(link)).contains("your statement shows");
     }
 
     @Test
     void aPartThatTwoDevicesHaveSignedIsPaidOnce() {
-        String link = network.succeeds("claim invoice alice No.7 80 --as bob").lines().toList().getLast();
+        String link = network.succeeds("claim invoice alice No.7 80 --as bob")
+                .lines()
+                .toList()
+                .getLast();
         network.succeeds("claim accept bob No.7 80 --as alice");
         List<String> signedOnThePhone = Stream.of(
-                        "claim pay 1-95 No.7 20 --as alice", "pay 1-95 21 --reference No.7 --as alice", paying(link, 22))
+                        "claim pay 1-95 No.7 20 --as alice",
+                        "pay 1-95 21 --reference No.7 --as alice",
+                        paying(link, 22))
                 .map(this::signedOnThePhone)
                 .toList();
         network.succeeds("claim pay bob No.7 20 --as alice");
 
-        assertThat(signedOnThePhone).allSatisfy(signed -> assertThat(sentFromThePhone(signed)).contains("look at it again"));
+        assertThat(signedOnThePhone)
+                .allSatisfy(signed -> assertThat(sentFromThePhone(signed)).contains("look at it again"));
         assertThat(onThePhone("claim pay 1-95 No.7 20 --as alice").output()).contains("your statement shows");
         for (int repeat = 0; repeat < 2; repeat++) {
-            assertThat(onThePhone("claim pay 1-95 No.7 20 --paid 20 --as alice").exitCode()).isEqualTo(repeat);
+            assertThat(onThePhone("claim pay 1-95 No.7 20 --paid 20 --as alice").exitCode())
+                    .isEqualTo(repeat);
         }
         assertThat(network.succeeds("claim list alice")).contains("40 credits left of 80");
     }
@@ -116,7 +147,9 @@ class NamedPaymentsTest {
         for (int month = 0; month < 2; month++) {
             network.succeeds("pay bob 50 --reference Rent --as alice");
             assertThat(network.fails("pay bob 50 --reference Rent --as alice")).contains("nothing was signed");
-            assertThat(onThePhone("claim pay 1-95 Shed 7 --as alice" + atNodeZero()).exitCode()).isZero();
+            assertThat(onThePhone("claim pay 1-95 Shed 7 --as alice" + atNodeZero())
+                            .exitCode())
+                    .isZero();
             network.skipTo(NOW.plusMonths(month + 1).atDay(10));
         }
 
@@ -130,7 +163,9 @@ class NamedPaymentsTest {
         network.succeeds("pay bob 50 --reference Rent --as alice");
 
         assertThat(network.fails("pay bob 50 --reference Rent --as alice")).contains("--again");
-        assertThat(onThePhone("claim pay 1-95 Rent 50 --as alice" + atNodeZero()).output()).contains("--again");
+        assertThat(onThePhone("claim pay 1-95 Rent 50 --as alice" + atNodeZero())
+                        .output())
+                .contains("--again");
         network.succeeds("claim pay bob Rent 50 --month " + NOW.plusMonths(1) + " --as alice");
     }
 
@@ -139,7 +174,8 @@ class NamedPaymentsTest {
         network.succeeds("mandate monthly Rent bob 50 --as alice");
         assumeTrue(Months.earliestAt(System.currentTimeMillis()) == Months.number(NOW));
 
-        assertThat(network.succeeds("mandate cancel Rent --as alice")).contains("stays owed", "for " + NOW + ": 50 credits");
+        assertThat(network.succeeds("mandate cancel Rent --as alice"))
+                .contains("stays owed", "for " + NOW + ": 50 credits");
         assertThat(network.fails("mandate monthly Flat bob 50 --as alice")).contains("takes its place");
         network.succeeds("claim pay bob Rent --as alice");
     }
@@ -153,7 +189,9 @@ class NamedPaymentsTest {
         network.succeeds("claim pay bob No.7 30 --as alice");
 
         assertThat(network.fails("claim refund alice No.7 10 --as bob")).contains("give the new total, 30");
-        assertThat(network.succeeds("claim refund alice No.7 20 --as bob")).contains("refunded already").doesNotContain("NOT yet");
+        assertThat(network.succeeds("claim refund alice No.7 20 --as bob"))
+                .contains("refunded already")
+                .doesNotContain("NOT yet");
         network.succeeds("claim refund alice No.7 30 --as bob");
         assertThat(network.succeeds("claim list bob --settled")).contains("the refund \"No.7\": 10 credits left of 30");
     }
@@ -168,7 +206,8 @@ class NamedPaymentsTest {
 
         assertThat(network.fails("mandate run @wages.csv --run January --for steward --as bob"))
                 .contains("paid lately: 2.", "line 2: 30 credits was paid to 0-98", "\"Jan\"", "--as-well");
-        assertThat(network.fails("mandate run @twice.csv --for steward --as carol")).contains("line 4 is the same as line 2");
+        assertThat(network.fails("mandate run @twice.csv --for steward --as carol"))
+                .contains("line 4 is the same as line 2");
         network.succeeds("mandate run @twice.csv --for steward --as-well --as carol");
         network.skipTo(LocalDate.now(ZoneOffset.UTC).plusDays(28));
         asOfficers("mandate run @wages.csv --run Feb --for steward");
@@ -179,12 +218,17 @@ class NamedPaymentsTest {
         network.succeeds("access officers alice bob carol --quorum 2 --as steward");
         asOfficers("mandate monthly Shop alice 10 --for steward");
         network.succeeds("pay alice 10 --reference Shop --from steward --as bob");
-        assertThat(network.succeeds("claim pay alice Shop --for steward --as carol")).contains(": done");
+        assertThat(network.succeeds("claim pay alice Shop --for steward --as carol"))
+                .contains(": done");
         network.skipToNextMonth();
         asOfficers("pay alice 10 --reference Shop --from steward");
-        assertThat(network.fails("pay alice 10 --reference Other --from steward --as bob")).contains("--month");
+        assertThat(network.fails("pay alice 10 --reference Other --from steward --as bob"))
+                .contains("--month");
 
-        String link = network.succeeds("claim invoice steward Seed 30 --as alice").lines().toList().getLast();
+        String link = network.succeeds("claim invoice steward Seed 30 --as alice")
+                .lines()
+                .toList()
+                .getLast();
         network.succeeds("link pay " + link + " 10 --from steward --as bob");
         network.succeeds("claim pay alice Seed 10 --for steward --as carol");
         for (String late : List.of("alice", "bob")) {
@@ -235,7 +279,8 @@ class NamedPaymentsTest {
 
     private String request(String reference, long amount, long secondsFromNow) {
         return new SharedLink.PaymentRequest(
-                        SharedLink.PaymentRequest.tagOf(network.wallet().network().id()),
+                        SharedLink.PaymentRequest.tagOf(
+                                network.wallet().network().id()),
                         1,
                         Optional.empty(),
                         amount,

@@ -154,7 +154,8 @@ class SealedReferencesTest {
         // This folder remembers nothing of it.
         String refusal = network.fails(invoice + atOneNode()).strip();
         assertThat(refusal).contains("paid already");
-        assertThat(network.fails(invoice + " --beside-debts" + atOneNode() + refusal.substring(refusal.lastIndexOf(" --again"))))
+        assertThat(network.fails(
+                        invoice + " --beside-debts" + atOneNode() + refusal.substring(refusal.lastIndexOf(" --again"))))
                 .contains("paid already", "NOT done");
 
         on("alice", "pay 2-92 3 --reference Order9 --beside-debts --public --as alice");
@@ -169,7 +170,8 @@ class SealedReferencesTest {
         String settled = "pay 1-95 20 --reference No.8 --as alice" + atOneNode();
         assertThat(terminal.fails("alice", settled)).contains("paid already");
         assertThat(terminal.fails("alice", settled + " --public")).contains("paid already");
-        assertThat(on("alice", "pay 2-92 2 --reference Plumber --beside-debts --as alice")).contains("with a sealed reference: done.");
+        assertThat(on("alice", "pay 2-92 2 --reference Plumber --beside-debts --as alice"))
+                .contains("with a sealed reference: done.");
 
         on("carol", "pay 0-98 30 --reference Garage --as carol");
         String grant = "mandate monthly Garage 0-98 40 --as carol";

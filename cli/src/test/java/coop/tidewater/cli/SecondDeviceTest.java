@@ -1,12 +1,12 @@
 package coop.tidewater.cli;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.SharedLink;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Optional;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

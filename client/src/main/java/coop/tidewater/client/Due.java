@@ -1,17 +1,17 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.claim.Debt;
-import java.util.OptionalLong;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Debt;
 import java.time.LocalDate;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * One claim, with both of its parties.
@@ -44,7 +44,8 @@ public record Due(long creditor, long debtor, ClaimKey key, Claim claim, Optiona
 
     /** By its name in any spelling, or by the reference that stands for a long one. */
     public boolean isCalled(String name) {
-        return PaymentName.same(claim.name(), name) || ClaimReference.markIn(name).equals(OptionalLong.of(key.mark()));
+        return PaymentName.same(claim.name(), name)
+                || ClaimReference.markIn(name).equals(OptionalLong.of(key.mark()));
     }
 
     /** What the creditor sends to forgive all that is left. */

@@ -1,19 +1,17 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.PaymentRun;
-import coop.tidewater.protocol.claim.Book;
-import coop.tidewater.protocol.claim.Debt;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Entries;
@@ -28,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -176,22 +176,23 @@ public final class Dues {
         Reading<Account> own = reader.read(new Query.OfAccount(account));
         long next = Months.at(own.block().timeMillis(), ZoneId.systemDefault()) + 1;
         var coming = new ArrayList<Due>();
-        landlordsIn(own).forEach((landlord, rents) -> rents.stream()
-                .filter(rent -> !rent.held())
-                .forEach(rent -> {
-                    long month = Math.max(next, rent.nextMonth());
-                    ClaimKey key = ClaimKey.of(landlord, rent.name(), ClaimKey.slotOf(month));
-                    if (listed.stream()
-                            .noneMatch(due -> due.key().equals(key)
-                                    || (due.isAhead() && due.key().hasNameOf(key)))) {
-                        bookAt(own)
-                                .flatMap(book -> book.find(new Debt.Month(
-                                        landlord, rent.name(), Months.number(Months.named(month)))))
-                                .filter(Claim::isOpen)
-                                .ifPresent(claim ->
-                                        coming.add(new Due(landlord, account, key, claim, Optional.of(rent), true)));
-                    }
-                }));
+        landlordsIn(own)
+                .forEach((landlord, rents) -> rents.stream()
+                        .filter(rent -> !rent.held())
+                        .forEach(rent -> {
+                            long month = Math.max(next, rent.nextMonth());
+                            ClaimKey key = ClaimKey.of(landlord, rent.name(), ClaimKey.slotOf(month));
+                            if (listed.stream()
+                                    .noneMatch(due -> due.key().equals(key)
+                                            || (due.isAhead() && due.key().hasNameOf(key)))) {
+                                bookAt(own)
+                                        .flatMap(book -> book.find(new Debt.Month(
+                                                landlord, rent.name(), Months.number(Months.named(month)))))
+                                        .filter(Claim::isOpen)
+                                        .ifPresent(claim -> coming.add(
+                                                new Due(landlord, account, key, claim, Optional.of(rent), true)));
+                            }
+                        }));
         return coming;
     }
 
@@ -221,7 +222,8 @@ public final class Dues {
                     }
                     Payables owed = payables.computeIfAbsent(
                             row.recipient(), payee -> with(payee).payables());
-                    // The ledger pays or leaves out a row that names a rent. One without a reference bears the run's name.
+                    // The ledger pays or leaves out a row that names a rent. One without a reference bears the run's
+                    // name.
                     String shown = row.reference().isEmpty() ? run.id().name() : row.reference();
                     return owed.needsChoice(row.reference())
                             && owed.all().noneMatch(due -> due.key().isOfRent() && due.isCalled(shown));
@@ -405,7 +407,7 @@ public final class Dues {
                             key,
                             claim,
                             named.stream().reduce((first, next) -> first.name().equals(claim.name()) ? first : next),
- key.isOfRent() && key.month() > Months.latestAt(timeMillis)));
+                            key.isOfRent() && key.month() > Months.latestAt(timeMillis)));
         }
         return dues;
     }

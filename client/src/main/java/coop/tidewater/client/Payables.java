@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * @param unaccepted the invoices that it has not accepted, and the months of held rents. Only their names pay them
  */
 public record Payables(List<Due> offers, List<Due> unaccepted) {
-    private static final Comparator<Due> ORDER = Comparator.comparingLong((Due due) -> due.key().slot())
+    private static final Comparator<Due> ORDER = Comparator.comparingLong(
+                    (Due due) -> due.key().slot())
             .thenComparing(due -> PaymentName.fold(due.claim().name()));
 
     public static final Payables NONE = new Payables(List.of(), List.of());

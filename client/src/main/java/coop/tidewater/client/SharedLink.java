@@ -1,13 +1,13 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.state.AccountCard;
@@ -182,7 +182,10 @@ public sealed interface SharedLink {
             return ByteBuffer.wrap(network.bytes()).getInt();
         }
 
-        /** The ledger pays a request for an amount once. One that leaves the amount open may be paid any number of times. */
+        /**
+         * The ledger pays this once for each payee, amount and reference. To pay once for each link, pay its {@link #debt}. One that leaves
+         * the amount open may be paid any number of times.
+         */
         public Operation payment(long credits) {
             return amount == 0
                     ? new Operation.Transfer(account, credits, reference)

@@ -1,5 +1,8 @@
 package coop.tidewater.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -25,16 +28,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.DynamicTest.dynamicTest;
-
-import java.util.function.Consumer;
-import java.util.NavigableMap;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.util.DefaultTimeZone;
@@ -60,9 +60,13 @@ class PaymentCasesTest {
                             .map(PaymentCasesTest::describe)
                             .toList());
             for (JsonNode payment : given.get("payments")) {
-                assertThat(answerOf(payables, payment.get("reference").asString(), payment.get("amount").asLong()))
+                assertThat(answerOf(
+                                payables,
+                                payment.get("reference").asString(),
+                                payment.get("amount").asLong()))
                         .as("%s", payment)
-                        .isEqualTo(payment.get("answer").asString() + payment.path("debt").asString(""));
+                        .isEqualTo(payment.get("answer").asString()
+                                + payment.path("debt").asString(""));
             }
         });
     }
@@ -73,7 +77,11 @@ class PaymentCasesTest {
         return eachOf("runs", given -> {
             List<StatementLine> lines = given.get("paid")
                     .valueStream()
-                    .map(paid -> lineOf(rowOf(paid), nowMillis - Duration.ofDays(paid.get("daysAgo").asLong()).toMillis()))
+                    .map(paid -> lineOf(
+                            rowOf(paid),
+                            nowMillis
+                                    - Duration.ofDays(paid.get("daysAgo").asLong())
+                                            .toMillis()))
                     .toList();
             RunRepeats found = RunRepeats.of(
                     given.get("rows").valueStream().map(PaymentCasesTest::rowOf).toList(), lines.stream(), nowMillis);
@@ -130,7 +138,11 @@ class PaymentCasesTest {
                 .valueStream()
                 .<Mandate>map(rent -> {
                     var monthly = new Mandate.Monthly(
-                            KEY, rent.get("name").asString(), PAYEE, rent.get("amount").asLong(), monthOf(rent.get("nextMonth")));
+                            KEY,
+                            rent.get("name").asString(),
+                            PAYEE,
+                            rent.get("amount").asLong(),
+                            monthOf(rent.get("nextMonth")));
                     return rent.get("held").asBoolean() ? monthly.onHold() : monthly;
                 })
                 .toList();
@@ -149,7 +161,8 @@ class PaymentCasesTest {
                     0,
                     0);
             Sort<?, ?> open = claim.consent() == Claim.Consent.ACCEPTED ? Sorts.DEBTS : Sorts.OFFERS;
-            tree.computeIfAbsent(claim.isOpen() ? open : Sorts.PAID, _ -> new TreeMap<>()).put(keyOf(each), claim);
+            tree.computeIfAbsent(claim.isOpen() ? open : Sorts.PAID, _ -> new TreeMap<>())
+                    .put(keyOf(each), claim);
         }
         long timeMillis = Instant.parse(given.get("time").asString()).toEpochMilli();
         var block = new BlockHeader(
@@ -174,16 +187,27 @@ class PaymentCasesTest {
 
     private static Operation.Transfer rowOf(JsonNode row) {
         return new Operation.Transfer(
-                row.get("recipient").asLong(), row.get("amount").asLong(), row.get("reference").asString());
+                row.get("recipient").asLong(),
+                row.get("amount").asLong(),
+                row.get("reference").asString());
     }
 
     private static StatementLine lineOf(Operation.Transfer paid, long timeMillis) {
         return new StatementLine(
-                0, timeMillis, 0, Verdict.DONE, StatementLine.Flow.PAID, paid.recipient(), paid.amount(), paid.reference());
+                0,
+                timeMillis,
+                0,
+                Verdict.DONE,
+                StatementLine.Flow.PAID,
+                paid.recipient(),
+                paid.amount(),
+                paid.reference());
     }
 
     private static <T> Map<Integer, T> pairsOf(JsonNode pairs, IntFunction<T> second) {
         return pairs.valueStream()
-                .collect(Collectors.toMap(pair -> pair.get(0).asInt(), pair -> second.apply(pair.get(1).asInt())));
+                .collect(Collectors.toMap(
+                        pair -> pair.get(0).asInt(),
+                        pair -> second.apply(pair.get(1).asInt())));
     }
 }

@@ -1,6 +1,5 @@
 package coop.tidewater.mirror;
 
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
@@ -22,6 +21,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Encoder;

@@ -1,53 +1,42 @@
 package coop.tidewater.cli.member;
 
-import coop.tidewater.client.payments.Version1Forms;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.claim.Debt;
-import java.util.TreeMap;
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.OutputFile;
 import coop.tidewater.cli.sheet.ClaimSheet;
 import coop.tidewater.cli.user.ClaimWords;
 import coop.tidewater.cli.user.CommandException;
-import coop.tidewater.cli.user.OutboxWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
-import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.SharedLink;
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -245,12 +234,13 @@ public final class ClaimCommands {
         Optional<Claim> before = party.acting.sends() ? refundOf(party, customer, normal) : Optional.empty();
         if (before.filter(refund -> refund.amount() >= inAll).isPresent()) {
             Unit unit = party.acting.unit();
-            String words = "nothing was sent, because %s is refunded already, of which %s is still to pay. To refund %s more, give the new total, %s"
-                    .formatted(
-                            unit.format(before.get().amount()),
-                            unit.format(before.get().left()),
-                            unit.format(inAll),
-                            unit.plain(before.get().amount() + inAll));
+            String words =
+                    "nothing was sent, because %s is refunded already, of which %s is still to pay. To refund %s more, give the new total, %s"
+                            .formatted(
+                                    unit.format(before.get().amount()),
+                                    unit.format(before.get().left()),
+                                    unit.format(inAll),
+                                    unit.plain(before.get().amount() + inAll));
             if (before.get().amount() > inAll) {
                 throw new CommandException(words);
             }
@@ -269,7 +259,8 @@ public final class ClaimCommands {
     }
 
     static List<Due> called(String name, Stream<Due> all, Session session) {
-        List<Due> found = all.filter(due -> due.isCalled(PaymentRun.normalised(name))).toList();
+        List<Due> found =
+                all.filter(due -> due.isCalled(PaymentRun.normalised(name))).toList();
         if (found.isEmpty()) {
             throw new CommandException("nothing was sent, because as of " + session.asOf()
                     + " there is no such open claim called \"" + Words.harmless(name) + "\"");

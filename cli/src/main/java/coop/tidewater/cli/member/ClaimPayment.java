@@ -62,7 +62,8 @@ final class ClaimPayment {
         if ((paid != null || left != null) && (amount == null || (paid != null && left != null))) {
             throw new CommandException("a part needs an amount, and either --paid or --left");
         }
-        long payer = treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
+        long payer =
+                treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
         long recipient = acting.wallet().account(creditor);
         acting.perform(session -> new Paying(acting, session, payer, recipient).operation());
     }
@@ -114,7 +115,8 @@ final class ClaimPayment {
                     ? new Debt.Invoice(recipient, name, payer, 0)
                     : new Debt.Month(recipient, name, Months.number(month));
             acting.statePart();
-            return new Operation.PayDebt(payer, debt, paid == null ? 0 : session.unit().parse(paid), sum, false);
+            return new Operation.PayDebt(
+                    payer, debt, paid == null ? 0 : session.unit().parse(paid), sum, false);
         }
 
         private Operation partOf(Payables payables, long sum) {
@@ -137,9 +139,10 @@ final class ClaimPayment {
                         : before + due.claim().left() - session.unit().parse(Objects.requireNonNull(left));
             }
             if (before != due.claim().paid()) {
-                throw new CommandException("nothing was sent, because that is not how it stands. As of " + session.asOf()
-                        + ": " + ClaimWords.of(due, session.unit()) + ", with "
-                        + session.unit().format(due.claim().paid()) + " paid");
+                throw new CommandException(
+                        "nothing was sent, because that is not how it stands. As of " + session.asOf()
+                                + ": " + ClaimWords.of(due, session.unit()) + ", with "
+                                + session.unit().format(due.claim().paid()) + " paid");
             }
             return due.namedPayment(sum);
         }
@@ -152,8 +155,8 @@ final class ClaimPayment {
             }
             Due first = meant.getFirst();
             if (!first.key().isOfRent() && first.claim().consent() != Claim.Consent.ACCEPTED) {
-                throw new CommandException(
-                        "say how much you pay, since you have not accepted it: " + ClaimWords.of(first, session.unit()));
+                throw new CommandException("say how much you pay, since you have not accepted it: "
+                        + ClaimWords.of(first, session.unit()));
             }
             if (meant.size() == 1 && Version1Forms.versionOf(session.client().verifier()) > Version.THIRD) {
                 acting.statePart();
@@ -175,7 +178,9 @@ final class ClaimPayment {
             // Until version 4, two rents may differ only in spelling, and a payment goes to one.
             List<Due> named = payables.called(name);
             List<Due> exact = named.stream()
-                    .filter(due -> due.mandate().filter(rent -> rent.name().equals(name)).isPresent())
+                    .filter(due -> due.mandate()
+                            .filter(rent -> rent.name().equals(name))
+                            .isPresent())
                     .toList();
             return exact.isEmpty() ? named : exact;
         }
@@ -190,8 +195,8 @@ final class ClaimPayment {
         }
 
         private Operation byName(long sum, long leftBefore) {
-            var payment = new Operation.PayRequest(
-                    recipient, sum, ClaimReference.of(name), new ClaimCode(payer, 0).asMade());
+            var payment =
+                    new Operation.PayRequest(recipient, sum, ClaimReference.of(name), new ClaimCode(payer, 0).asMade());
             return payer == acting.signersAccount() ? payment : new Operation.PayFrom(payer, payment, leftBefore);
         }
 
@@ -208,9 +213,13 @@ final class ClaimPayment {
                                         && one.debt().creditor() == recipient
                                         && PaymentName.same(one.debt().name(), name)
                                         && (month == null
-                                                || one.debt().isSameAs(new Debt.Month(recipient, name, Months.number(month))));
+                                                || one.debt()
+                                                        .isSameAs(
+                                                                new Debt.Month(recipient, name, Months.number(month))));
                             case Operation.PayRequest own -> own.equals(byName(own.amount(), 0));
-                            case Operation.PayFrom all -> all.equals(byName(all.invoice().amount(), all.invoice().amount()));
+                            case Operation.PayFrom all ->
+                                all.equals(byName(
+                                        all.invoice().amount(), all.invoice().amount()));
                             default -> false;
                         })
                         .findFirst();

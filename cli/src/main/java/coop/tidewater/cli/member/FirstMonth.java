@@ -1,6 +1,5 @@
 package coop.tidewater.cli.member;
 
-import java.util.OptionalLong;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
@@ -16,6 +15,7 @@ import coop.tidewater.protocol.statement.StatementLine;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** The ledger counts nothing towards a rent that was paid before it was set up, or under another rent's name. So the tenant is asked at that moment. */

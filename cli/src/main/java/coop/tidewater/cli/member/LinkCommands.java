@@ -246,7 +246,8 @@ public final class LinkCommands {
                     String agreed,
             @Option(names = "--public", description = "Do not seal the reference of a request without an amount.")
                     boolean isPublic,
-            @Option(names = "--paid", paramLabel = "AMOUNT", description = ClaimPayment.PAID_HELP) @Nullable String paid)
+            @Option(names = "--paid", paramLabel = "AMOUNT", description = ClaimPayment.PAID_HELP) @Nullable
+                    String paid)
             throws IOException {
         if (!isPublic) {
             acting.sealReference();
@@ -266,7 +267,8 @@ public final class LinkCommands {
                 throw new CommandException("--paid is for a part of an invoice");
             }
             acting.statePart();
-            return treasury.applyTo(request, amount, OptionalLong.of(session.unit().parse(paid)), acting, session);
+            return treasury.applyTo(
+                    request, amount, OptionalLong.of(session.unit().parse(paid)), acting, session);
         });
     }
 

@@ -1,18 +1,15 @@
 package coop.tidewater.cli.member;
 
-import coop.tidewater.cli.sheet.RunReview;
-import coop.tidewater.cli.user.ClaimWords;
-import coop.tidewater.client.Due;
-import java.util.concurrent.CompletionException;
 import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.sheet.RunReview;
 import coop.tidewater.cli.sheet.Sheet;
+import coop.tidewater.cli.user.ClaimWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Due;
 import coop.tidewater.client.Reading;
-import coop.tidewater.client.SealedReferences;
-import coop.tidewater.client.Statement;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -24,7 +21,6 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunRecord;
-import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.YearMonth;
@@ -32,8 +28,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,8 +80,9 @@ public final class MandateCommands {
                 // This may be the repeat of the command that granted it. A new vote could arrive after it is collected
                 // and has ended.
                 voting.acting()
-                        .signNothing("nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
-                                + Words.harmless(name) + "\" already. 'commons mandate cancel' ends it");
+                        .signNothing(
+                                "nothing was sent, because as of " + session.asOf() + " there is a mandate called \""
+                                        + Words.harmless(name) + "\" already. 'commons mandate cancel' ends it");
             }
         } else if (!voting.acting().isBesideRent()) {
             new FirstMonth(session, payer, present, name, payee, first).requireUnpaid();
@@ -174,7 +170,10 @@ public final class MandateCommands {
         });
     }
 
-    @Command(name = "cancel", description = "End a mandate. A rent's months that have begun stay owed, this one too. One officer is enough.")
+    @Command(
+            name = "cancel",
+            description =
+                    "End a mandate. A rent's months that have begun stay owed, this one too. One officer is enough.")
     void cancel(@Mixin Voting voting, @Parameters(paramLabel = "NAME") String name) throws IOException {
         String normal = PaymentRun.normalised(name);
         voting.vote(_ -> new Motion.Cancel(normal));

@@ -1,16 +1,14 @@
 package coop.tidewater.cli.member;
 
 import coop.tidewater.cli.options.Acting;
-import coop.tidewater.client.SharedLink;
-import coop.tidewater.protocol.claim.Debt;
-import java.util.OptionalLong;
-import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,13 +43,17 @@ final class TreasuryOption {
         if (!(payment instanceof Operation.PayRequest request)) {
             return applyTo((Operation.Transfer) payment, acting.wallet(), session);
         }
-        if (treasury == null && paid.isEmpty()) {
-            return request;
-        }
         long payer = treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
         Debt debt = link.debt().orElseThrow();
-        return paid.isEmpty() && debt instanceof Debt.Invoice invoice && invoice.debtor() == payer
-                ? new Operation.PayFrom(payer, request)
-                : new Operation.PayDebt(payer, debt, paid.orElse(0), amount, false);
+        // The outbox looks up what is paid of an invoice, where it can.
+        if (paid.isEmpty() && debt instanceof Debt.Invoice invoice) {
+            if (treasury == null) {
+                return request;
+            }
+            if (invoice.debtor() == payer) {
+                return new Operation.PayFrom(payer, request);
+            }
+        }
+        return new Operation.PayDebt(payer, debt, paid.orElse(0), amount, false);
     }
 }

@@ -1,9 +1,5 @@
 package coop.tidewater.cli.options;
 
-import coop.tidewater.protocol.action.SealedTransfer;
-import coop.tidewater.protocol.claim.ClaimChange;
-import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.cli.member.RunOptions;
 import coop.tidewater.cli.sheet.EnrolSheet;
 import coop.tidewater.cli.sheet.PaySheet;
@@ -24,8 +20,11 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -135,7 +134,7 @@ public final class Acting {
         Outbox outbox;
         try (Session session = sending.online().openToSign(Patience.STANDARD)) {
             outbox = session.outbox();
-            Intention intent = intentOf(asSearched(operation.apply(session), session.accountOf(key)), key, session);
+            Intention intent = intentOf(asSearched(operation.apply(session)), key, session);
             if (signOnly) {
                 if (whyNotToSign.isPresent()) {
                     throw new CommandException(whyNotToSign.get());
@@ -185,7 +184,8 @@ public final class Acting {
                                         default -> ". If that shows none, add --searched";
                                     };
                                 case PAID_MEANWHILE ->
-                                    ". Nothing was paid now, and " + unit().format(outcome.created().orElseThrow())
+                                    ". Nothing was paid now, and "
+                                            + unit().format(outcome.created().orElseThrow())
                                             + " of it is paid so far. If you mean to pay this part as well, add --paid "
                                             + unit().plain(outcome.created().orElseThrow());
                                 case NOT_DUE ->
@@ -236,22 +236,20 @@ public final class Acting {
         return again == null ? stated : stated.againAfter(again);
     }
 
-    private Operation asSearched(Operation operation, long account) {
+    private Operation asSearched(Operation operation) {
         if (!searched) {
             return operation;
         }
         return switch (operation) {
             case Operation.PayDebt asked -> asked.asSearched();
-            case Operation.PayRequest request
-            when ClaimCode.in(request.madeSecond()).isEmpty() ->
-                Operation.PayDebt.of(account, request.request()).asSearched();
             case Operation.PayFrom asked
             when ClaimCode.in(asked.invoice().madeSecond()).isEmpty() ->
                 Operation.PayDebt.of(asked.treasury(), asked.invoice()).asSearched();
             case Operation.ChangeClaim(long party, ClaimChange change)
             when change.deed().isRefund() -> new Operation.ChangeClaim(party, change.asSearched());
             default ->
-                throw new CommandException("--searched is for a link, a treasury's payment or a refund. Pay a rent with --month");
+                throw new CommandException(
+                        "--searched is for a link, a treasury's payment or a refund. Pay a rent with --month");
         };
     }
 

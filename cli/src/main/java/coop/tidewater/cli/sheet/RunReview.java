@@ -24,7 +24,8 @@ public record RunReview(Session session, long payer, Sheet sheet, PaymentRun run
     public void requireNoRepeats(boolean asWell) {
         if (!asWell) {
             repeats().ifPresent(words -> {
-                throw new CommandException("nothing was sent, because " + words + "\nTo approve it all the same, add --as-well");
+                throw new CommandException(
+                        "nothing was sent, because " + words + "\nTo approve it all the same, add --as-well");
             });
         }
     }
@@ -67,7 +68,8 @@ public record RunReview(Session session, long payer, Sheet sheet, PaymentRun run
                                 nameOf(each.getValue())));
         Stream<String> twice = found.twice().entrySet().stream()
                 .limit(MAX_LISTED)
-                .map(each -> "line %d is the same as line %d".formatted(lineOf(each.getKey()), lineOf(each.getValue())));
+                .map(each ->
+                        "line %d is the same as line %d".formatted(lineOf(each.getKey()), lineOf(each.getValue())));
         return Optional.of(String.format(
                         Locale.ROOT,
                         "%s may pay somebody twice. Rows that were paid lately: %,d. Rows that stand twice: %,d.",
@@ -78,7 +80,8 @@ public record RunReview(Session session, long payer, Sheet sheet, PaymentRun run
     }
 
     private static String nameOf(StatementLine line) {
-        return line.reference().isEmpty() || SealedReference.in(line.reference()).isPresent()
+        return line.reference().isEmpty()
+                        || SealedReference.in(line.reference()).isPresent()
                 ? ""
                 : ", as \"" + Words.harmless(line.reference()) + "\"";
     }

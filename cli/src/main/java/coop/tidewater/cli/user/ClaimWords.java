@@ -1,6 +1,5 @@
 package coop.tidewater.cli.user;
 
-import java.util.stream.Collectors;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.protocol.Unit;
@@ -11,6 +10,7 @@ import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Says in plain words what is owed. */
 public final class ClaimWords {
@@ -71,7 +71,9 @@ public final class ClaimWords {
                                 of(due, unit),
                                 partyOf(due.creditor()),
                                 Words.harmless(due.claim().name()).replace("'", "'\\''"),
-                                due.key().isOfRent() ? " --month " + Months.named(due.key().month()) : ""))
+                                due.key().isOfRent()
+                                        ? " --month " + Months.named(due.key().month())
+                                        : ""))
                 .collect(Collectors.joining());
         return lines + (offers.size() > MAX_OFFERS ? "\n  'commons claim list' shows the rest." : "");
     }

@@ -1,20 +1,17 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.Due;
-import java.util.List;
-import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.client.outbox.OutboxFolder;
 import coop.tidewater.client.outbox.Sent;
 import coop.tidewater.protocol.Unit;
-import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.statement.StatementLine;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Says why a command has no receipt, and which command helps. */

@@ -1,11 +1,11 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.client.payments.EqualPayments;
 import coop.tidewater.client.Cards;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.closed.SpaceRecords;
+import coop.tidewater.client.payments.EqualPayments;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -50,14 +50,15 @@ public record Intention(
         long readPosition,
         boolean isBesideRent,
         boolean isPublic,
- boolean isPartSeen) {
+        boolean isPartSeen) {
     public static Intention of(long account, SigningKey key, Operation operation) {
         return new Intention(account, key, operation, OptionalLong.empty(), 0, false, false, false);
     }
 
     /** The same once more. This is as safe to repeat, since the action at that position is then no longer the last. */
     public Intention againAfter(long position) {
-        return new Intention(account, key, operation, OptionalLong.of(position), readPosition, isBesideRent, isPublic, isPartSeen);
+        return new Intention(
+                account, key, operation, OptionalLong.of(position), readPosition, isBesideRent, isPublic, isPartSeen);
     }
 
     public Intention workedOutAt(long position) {

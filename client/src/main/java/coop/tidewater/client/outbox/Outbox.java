@@ -1,21 +1,16 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.client.payments.PaymentPlan;
-import coop.tidewater.client.Dues;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Member;
-import coop.tidewater.client.Reading;
 import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.closed.ClosedSpace;
-import coop.tidewater.client.payments.EqualPayments;
+import coop.tidewater.client.payments.PaymentPlan;
 import coop.tidewater.client.payments.PublicNames;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Opening;
@@ -23,29 +18,17 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.PaidRequests;
-import coop.tidewater.protocol.statement.StatementLine;
-import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Signs and sends a member's actions, and keeps each in a folder from before it is sent. Nothing tells the repeat of a payment from a

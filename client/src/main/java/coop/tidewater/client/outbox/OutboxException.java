@@ -1,12 +1,10 @@
 package coop.tidewater.client.outbox;
 
 import coop.tidewater.client.Due;
-import java.util.List;
 import coop.tidewater.client.Fate;
-import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.statement.StatementLine;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Outbox} has no receipt to give. Whatever the reason, calling it again does nothing twice that would do harm twice. */
@@ -68,7 +66,8 @@ public final class OutboxException extends RuntimeException {
             case StillOpen _, EarlierUnknown _ -> "an equal action was signed before, and may be done";
             case NothingToRepeat(long position) -> "the folder has no equal action at position " + position;
             case VotedMeanwhile _ -> "an equal vote was done meanwhile";
-            case LooksLikeRent _ -> "it may be for a debt to that payee: pay that by name, or say that this is beside it";
+            case LooksLikeRent _ ->
+                "it may be for a debt to that payee: pay that by name, or say that this is beside it";
             case Unanswered _ -> "no node gave a receipt, and the action may still be done";
             case NumberUsed _ -> "its number is already used, and nothing shows whether by this action";
             case NeverApplied _ -> "it can no longer take a position";

@@ -316,7 +316,8 @@ public record OutboxFolder(Path path, Hash network) {
     }
 
     private Path lastDoneFile(long account, Operation operation) {
-        Hash asked = Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(account, meaningOf(operation))));
+        Hash asked =
+                Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(account, meaningOf(operation))));
         return path.resolve(CLOSED).resolve(account + "-" + asked + ".last");
     }
 

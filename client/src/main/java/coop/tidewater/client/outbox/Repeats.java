@@ -1,13 +1,12 @@
 package coop.tidewater.client.outbox;
 
-import coop.tidewater.protocol.Version;
-import java.util.concurrent.TimeUnit;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.payments.EqualPayments;
 import coop.tidewater.client.payments.PaymentPlan;
 import coop.tidewater.client.payments.Version1Forms;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
@@ -20,6 +19,7 @@ import coop.tidewater.protocol.tree.Sorts;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 
 /** Tells whether an action would do once more what is done already, by this folder or by another device. */
 record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, PaymentPlan plan) {
@@ -79,7 +79,9 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
         if (Version1Forms.isInVersion1(client.verifier())) {
             return true;
         }
-        if (plan.toSign() instanceof Operation.PayDebt asked) {
+        if (Version1Forms.versionOf(client.verifier()) > Version.THIRD) {
+            Operation.PayDebt asked =
+                    plan.toSign() instanceof Operation.PayDebt dated ? dated : Operation.PayDebt.of(payer, request);
             return Dues.ofAnyAge(client, payer).find(asked.debt()).filter(Claim::isOpen).isEmpty();
         }
         var entry = new Query.OfEntry<>(Sorts.REQUESTS, payer, request.request().mark());
@@ -102,7 +104,8 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
     }
 
     private Optional<StatementLine> paidElsewhere(long after, Operation toSign, boolean heedsOtherDevices) {
-        long payer = toSign.credit(intent.account()).map(Operation.Credit::payer).orElse(intent.account());
+        long payer =
+                toSign.credit(intent.account()).map(Operation.Credit::payer).orElse(intent.account());
         if (EqualPayments.termsOf(toSign).isEmpty()) {
             return Optional.empty();
         }

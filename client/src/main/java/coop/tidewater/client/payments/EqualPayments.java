@@ -1,7 +1,5 @@
 package coop.tidewater.client.payments;
 
-import coop.tidewater.protocol.claim.ClaimReference;
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.SealedReferences;
@@ -12,6 +10,8 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Duration;
@@ -51,7 +51,7 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
                 .filter(line -> mayPay(line, terms)
                         && client.entryAt(line.position()).join().transaction() instanceof Action action
                         && isTwin.test(action.operation())
- && plan.mayRepeat(action.operation(), line.timeMillis()))
+                        && plan.mayRepeat(action.operation(), line.timeMillis()))
                 .findFirst();
     }
 
@@ -70,13 +70,16 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
     /** The transfer that asks for the same by its name. */
     public static Operation.Transfer transferOf(Operation.PayDebt asked) {
         return new Operation.Transfer(
-                asked.debt().creditor(), asked.amount(), ClaimReference.of(asked.debt().name()));
+                asked.debt().creditor(),
+                asked.amount(),
+                ClaimReference.of(asked.debt().name()));
     }
 
     /** The ledger itself then refuses a repeat. */
     private static boolean leavesAMark(Operation operation) {
         return switch (operation) {
-            case Operation.PayRequest request -> ClaimCode.in(request.madeSecond()).isEmpty();
+            case Operation.PayRequest request ->
+                ClaimCode.in(request.madeSecond()).isEmpty();
             case Operation.PayFrom asked -> leavesAMark(asked.invoice());
             case Operation.PayDebt asked -> asked.debt() instanceof Debt.Request;
             default -> false;

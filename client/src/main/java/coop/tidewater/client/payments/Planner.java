@@ -6,6 +6,7 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Payables;
 import coop.tidewater.client.Reading;
+import coop.tidewater.client.payments.PaymentPlan.Naming;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
@@ -21,7 +22,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import coop.tidewater.client.payments.PaymentPlan.Naming;
 
 /** Makes a {@link PaymentPlan}. It reads the payer's account once, and more only if that may owe the payee anything. */
 final class Planner {
@@ -71,7 +71,8 @@ final class Planner {
     PaymentPlan ofRequest(Operation wish, Operation.PayRequest request) {
         Optional<ClaimCode> code = ClaimCode.in(request.madeSecond());
         if (code.isEmpty()) {
-            return ofLink(Operation.PayDebt.of(payer, request.request()));
+            // It stays known by its terms alone, since a program may sign its retry with a new time.
+            return PaymentPlan.plain(wish).beside(byName(wish, request.transfer(), true).undecided());
         }
         if (code.get().secret() == 0) {
             return byName(wish, request.transfer(), false);
@@ -110,7 +111,9 @@ final class Planner {
             return new PaymentPlan(asked, Optional.of(asked.debt()), isPartSeen ? Naming.PART : Naming.DEBT, List.of());
         }
         // The old form pays the oldest month, whichever is meant.
-        Optional<Debt> oldest = payablesTo(asked.debt().creditor(), true).called(asked.debt().name()).stream()
+        Optional<Debt> oldest = payablesTo(asked.debt().creditor(), true)
+                .called(asked.debt().name())
+                .stream()
                 .findFirst()
                 .map(Due::debt);
         if (asked.debt() instanceof Debt.Month
@@ -149,7 +152,8 @@ final class Planner {
     /** Votes count together only if they are for the same motion, so an officer agrees to one that another has begun. */
     private Optional<PaymentPlan> joining(Operation.Transfer terms, Operation.PayFrom byHand, Predicate<Debt> isMeant) {
         return present.stream()
-                .flatMap(found -> found.value().orElseThrow().accessAt(found.block().timeMillis()).votes().stream())
+                .flatMap(found ->
+                        found.value().orElseThrow().accessAt(found.block().timeMillis()).votes().stream())
                 .<Operation>flatMap(vote -> switch (vote.motion()) {
                     case Motion.PayDebt(Debt debt, long paid, long amount)
                     when debt.creditor() == terms.recipient()
@@ -165,7 +169,8 @@ final class Planner {
 
     private Payables payablesTo(long payee, boolean isThorough) {
         Dues dues = Dues.ofAnyAge(client, payer).with(payee);
-        return present.filter(own -> isThorough || !dues.creditorsAt(own).isEmpty()).isPresent()
+        return present.filter(own -> isThorough || !dues.creditorsAt(own).isEmpty())
+                        .isPresent()
                 ? dues.payables()
                 : Payables.NONE;
     }
@@ -179,7 +184,8 @@ final class Planner {
     }
 
     private static IllegalArgumentException notYet() {
-        return new IllegalArgumentException("nothing was signed, because the network must first be upgraded to version 4."
-                + " Until then it takes a rent's oldest month first, once that has begun, and a treasury pays only its own invoices");
+        return new IllegalArgumentException(
+                "nothing was signed, because the network must first be upgraded to version 4."
+                        + " Until then it takes a rent's oldest month first, once that has begun, and a treasury pays only its own invoices");
     }
 }

@@ -1,10 +1,6 @@
 package coop.tidewater.client.payments;
 
-import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.client.Due;
-import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.claim.Claim;
-import java.util.Comparator;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Reading;
@@ -13,11 +9,13 @@ import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.SealedReference;
 import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -35,7 +33,8 @@ public final class PublicNames {
      *
      * @return empty if the text is on the ledger already, as a name between these two, or if the network is of version 1
      */
-    public static Optional<List<Long>> besides(LedgerClient client, long payer, long recipient, long amount, String reference) {
+    public static Optional<List<Long>> besides(
+            LedgerClient client, long payer, long recipient, long amount, String reference) {
         Reading<Account> reading = client.readNewest(new Query.OfAccount(payer)).join();
         if (Version1Forms.isInVersion1(client.verifier())) {
             return Optional.empty();
@@ -66,7 +65,8 @@ public final class PublicNames {
     }
 
     /** It reads them all, since asking for one name's hash would let a node guess it. */
-    private static List<String> namesOf(LedgerClient client, long payer, Reading<Account> reading, long recipient, long amount) {
+    private static List<String> namesOf(
+            LedgerClient client, long payer, Reading<Account> reading, long recipient, long amount) {
         Account own = reading.value().orElseThrow();
         var names = new ArrayList<String>();
         own.accessAt(reading.block().timeMillis())
@@ -80,8 +80,10 @@ public final class PublicNames {
             dues.offered().forEach(due -> names.add(due.claim().name()));
             dues.owedBy().forEach(due -> names.add(due.claim().name()));
             dues.paidBy().stream()
-                    .filter(due -> Book.mustBeListed(due.key(), due.claim(), amount, reading.block().timeMillis()))
-                    .sorted(Comparator.comparingLong((Due due) -> due.claim().day()).reversed())
+                    .filter(due -> Book.mustBeListed(
+                            due.key(), due.claim(), amount, reading.block().timeMillis()))
+                    .sorted(Comparator.comparingLong((Due due) -> due.claim().day())
+                            .reversed())
                     .forEach(due -> names.add(due.claim().name()));
         }
         try {

@@ -1,7 +1,5 @@
 package coop.tidewater.client.payments;
 
-import coop.tidewater.protocol.claim.Debt;
-import java.util.function.LongPredicate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Verifier;
@@ -9,11 +7,13 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Payments and invitations as a network of version 1 can read them, since members get this release before their network moves. In any later version
@@ -54,7 +54,8 @@ public final class Version1Forms {
     /** What to sign once {@link #paymentOf} has been heeded. From version 3 on, the ledger pays an old request in no other form. */
     public static Operation searched(Operation payment, Verifier verifier) {
         LongPredicate needsTheWord = madeSecond -> verifier.lineage()
-                .filter(known -> known.newest().roster().version() >= Version.THIRD && !isAfterVersion1(madeSecond, known))
+                .filter(known ->
+                        known.newest().roster().version() >= Version.THIRD && !isAfterVersion1(madeSecond, known))
                 .isPresent();
         return switch (payment) {
             case Operation.PayRequest request when needsTheWord.test(request.madeSecond()) -> request.asSearched();
@@ -69,8 +70,7 @@ public final class Version1Forms {
         return known.genesis().roster().version() > Version.FIRST
                 || known.changes().stream()
                         .anyMatch(change -> change.next().version() > Version.FIRST
-                                && change.lastBlock().header().timeMillis() / 1000 + SLACK_SECONDS
-                                        < madeSecond);
+                                && change.lastBlock().header().timeMillis() / 1000 + SLACK_SECONDS < madeSecond);
     }
 
     public static Operation ifNeeded(Operation operation, Verifier verifier) {
