@@ -1,18 +1,17 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.client.Patience;
-import coop.tidewater.client.outbox.Intention;
-import coop.tidewater.client.outbox.Outbox;
-import coop.tidewater.client.outbox.Sent;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.Verdict;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.Patience;
 import coop.tidewater.client.SharedLink;
+import coop.tidewater.client.outbox.Intention;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.client.outbox.Sent;
 import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -96,7 +96,8 @@ class NamedPaymentsTest {
         try (var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
             var verdicts = new ArrayList<Verdict>();
             for (int attempt = 0; attempt < 2; attempt++) {
-                var request = new Operation.PayRequest(1, 12, "Eggs", Instant.now().getEpochSecond() + 60 * attempt);
+                var request =
+                        new Operation.PayRequest(1, 12, "Eggs", Instant.now().getEpochSecond() + 60 * attempt);
                 Sent sent = new Outbox(client, folder.resolve("till" + attempt))
                         .perform(Intention.of(0, network.wallet().key("alice").secret(), request));
                 verdicts.add(sent.receipt().outcome().verdict());

@@ -43,7 +43,8 @@ final class TreasuryOption {
         if (!(payment instanceof Operation.PayRequest request)) {
             return applyTo((Operation.Transfer) payment, acting.wallet(), session);
         }
-        long payer = treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
+        long payer =
+                treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
         Debt debt = link.debt().orElseThrow();
         // The outbox looks up what is paid of an invoice, where it can.
         if (paid.isEmpty() && debt instanceof Debt.Invoice invoice) {

@@ -82,7 +82,10 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
         if (Version1Forms.versionOf(client.verifier()) > Version.THIRD) {
             Operation.PayDebt asked =
                     plan.toSign() instanceof Operation.PayDebt dated ? dated : Operation.PayDebt.of(payer, request);
-            return Dues.ofAnyAge(client, payer).find(asked.debt()).filter(Claim::isOpen).isEmpty();
+            return Dues.ofAnyAge(client, payer)
+                    .find(asked.debt())
+                    .filter(Claim::isOpen)
+                    .isEmpty();
         }
         var entry = new Query.OfEntry<>(Sorts.REQUESTS, payer, request.request().mark());
         var summary = new Query.OfEntry<>(Sorts.REQUESTS_SUMMARY, payer, true);

@@ -72,7 +72,8 @@ final class Planner {
         Optional<ClaimCode> code = ClaimCode.in(request.madeSecond());
         if (code.isEmpty()) {
             // It stays known by its terms alone, since a program may sign its retry with a new time.
-            return PaymentPlan.plain(wish).beside(byName(wish, request.transfer(), true).undecided());
+            return PaymentPlan.plain(wish)
+                    .beside(byName(wish, request.transfer(), true).undecided());
         }
         if (code.get().secret() == 0) {
             return byName(wish, request.transfer(), false);
