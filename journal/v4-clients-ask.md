@@ -45,6 +45,7 @@ Filing by the operation's own bytes looked natural and is wrong: a repeated comm
 
 - Money that was paid under a rent's name before the rent was set up is counted by nobody. `mandate monthly` asks about it (`FirstMonth`), from a week before the first month. That question used to come at the first collection, to the landlord, who could not answer it.
 - A landlord is no longer warned of a tenant's payment that a program signed without an outbox, or with `besideRent`, nor of one that a tenant made by hand under version 1.
+- A bookkeeper who may not read the treasury is offered nothing.
 - Somebody who pays another's invoice cannot read what is paid of it. Without `--paid`, that payment keeps the old operation, which is bounded by the invoice but has no guard for two devices at the same moment. So does one payment for several months.
 
 ## Runs

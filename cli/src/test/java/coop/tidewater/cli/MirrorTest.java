@@ -253,7 +253,7 @@ class MirrorTest {
             meanwhile.call();
             followsMembers(network, tables);
             network.succeeds(command(tables) + " --once");
-            network.succeeds("pay bob 1 --as carol");
+            network.succeeds("pay bob 1 --beside-debts --as carol");
             assertThat(mirror.process().waitFor()).isOne();
             assertThat(mirror.log()).content().contains("another mirror has taken this database over");
         }
@@ -285,6 +285,14 @@ class MirrorTest {
         tables.await("select debtor, outstanding from debts", "0 30");
         network.succeeds("claim pay bob No.7 --as alice");
         tables.await(arrears);
+
+        String link = network.succeeds("claim invoice anybody Raffle 9 --as bob").lines().toList().getLast();
+        String raffle = "select paid, outstanding from claims where name = 'Raffle'";
+        tables.await(raffle, "0 9");
+        network.succeeds("link pay " + link + " 4 --paid 0 --as carol");
+        tables.await(raffle, "4 5");
+        network.succeeds("link pay " + link + " 5 --paid 4 --as alice");
+        tables.await(raffle, "9 0");
 
         network.succeeds("mandate monthly Stranger bob 9000 --as alice");
         tables.await("select name from rents", "Stranger");
@@ -345,7 +353,7 @@ class MirrorTest {
             isOver.set(true);
             load.join();
         }
-        network.succeeds("pay bob 2 --as carol");
+        network.succeeds("pay bob 2 --beside-debts --as carol");
         network.succeeds(command(tables) + " --once");
         tables.requireProvedStatements(network);
     }

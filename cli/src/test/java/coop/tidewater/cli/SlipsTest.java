@@ -65,14 +65,19 @@ class SlipsTest {
     }
 
     @Test
-    void aTreasuryIsToldWhyItCannotPayAnInvoiceToAnybody(@TempDir Path folder) throws IOException {
+    void aTreasuryPaysAnInvoiceToAnybodyOnce(@TempDir Path folder) throws IOException {
         try (var network = new SmallNetwork(folder, true)) {
             network.succeeds("access officers alice carol --as steward");
             String link = network.succeeds("claim invoice anybody No.7 40 --as bob")
                     .replaceFirst("(?s).*(http\\S+#\\S+).*", "$1");
 
-            assertThat(network.fails("link pay " + link + " 40 --from steward --as alice"))
-                    .contains("nothing was sent", "made out to it");
+            for (String officer : List.of("alice", "carol")) {
+                network.succeeds("link pay " + link + " 40 --from steward --as " + officer);
+            }
+
+            assertThat(network.fails("link pay " + link + " 40 --as carol")).contains("paid already");
+            network.fails("link pay " + link + " 40 --from steward --as alice");
+            assertThat(network.succeeds("balance bob")).contains("has 1,040 credits");
         }
     }
 
@@ -178,7 +183,7 @@ class SlipsTest {
             assertAll(
                     () -> assertThat(other.fails("laptop", boiler)).contains("cannot read", "--again 4"),
                     () -> assertThat(other.fails("laptop", part)).contains("--again 8"));
-            network.succeeds(boiler.replace("Boiler", "Gutter"));
+            network.succeeds(boiler.replace("Boiler", "Gutter --beside-debts"));
             other.succeeds("laptop", part.replace("Roof 20", "Roof"));
             assertThat(other.succeeds("laptop", "balance alice")).contains("has 825 credits");
 

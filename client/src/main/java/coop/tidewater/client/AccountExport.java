@@ -50,7 +50,7 @@ public record AccountExport(
         return new AccountExport(
                 number,
                 client.read(new Query.OfAccount(number)).join(),
-                Stream.of(dues.receivables().all(), dues.offered(), dues.owedBy(), dues.settled())
+                Stream.of(dues.receivables().all(), dues.offered(), dues.owedBy(), dues.settled(), dues.paidBy())
                         .flatMap(List::stream)
                         .toList(),
                 whole(client, Sorts.TENANTS, number),

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.member;
 
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.sheet.Sheet;
@@ -198,11 +199,24 @@ public final class LinkCommands {
     }
 
     @Command(name = "show", description = "Say what a request asks for, and check its name.")
-    void show(@Mixin Online online, @Parameters(paramLabel = "LINK") String link) throws IOException {
+    void show(
+            @Mixin Online online,
+            @Parameters(paramLabel = "LINK") String link,
+            @Option(names = "--for", paramLabel = "ACCOUNT", description = "Say too whether this account has paid it.")
+                    @Nullable
+                    String payer)
+            throws IOException {
         try (Session session = online.open()) {
             SharedLink.PaymentRequest request = requestIn(link, online.home().wallet());
             online.home().say(describe(request, session));
             ClaimCode.in(request.madeSecond()).ifPresent(code -> online.home().say(standingOf(request, code, session)));
+            if (payer != null && request.debt().orElse(null) instanceof Debt.Request asked) {
+                long account = online.home().wallet().account(payer);
+                boolean isOpen = session.duesOf(account).find(asked).filter(Claim::isOpen).isPresent();
+                online.home()
+                        .say(AccountName.of(account)
+                                + (isOpen ? " has not paid it by a link. A transfer shows only on its statement." : " has paid it already."));
+            }
         }
     }
 

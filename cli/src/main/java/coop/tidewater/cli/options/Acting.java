@@ -141,7 +141,7 @@ public final class Acting {
                 }
                 Action signed = session.explaining(() -> outbox.signOnly(intent));
                 session.checkClock();
-                noteIfPublic(signed);
+                noteIfPublic(intent, signed);
                 home().say(HexFormat.of().formatHex(signed.bytes()));
                 home().requireWritten();
                 return Optional.empty();
@@ -154,7 +154,7 @@ public final class Acting {
             } else {
                 session.checkClock();
             }
-            noteIfPublic(done.action());
+            noteIfPublic(intent, done.action());
             sending.keep(session, done.action(), done.receipt());
         }
         Outcome outcome = done.receipt().outcome();
@@ -186,7 +186,7 @@ public final class Acting {
                                 case PAID_MEANWHILE ->
                                     ". Nothing was paid now, and "
                                             + unit().format(outcome.created().orElseThrow())
-                                            + " of it is paid so far. If you mean to pay this part as well, add --paid "
+                                            + " of it is paid so far. If you mean to pay this part as well, give 'commons claim pay' or 'link pay' --paid "
                                             + unit().plain(outcome.created().orElseThrow());
                                 case NOT_DUE ->
                                     done.action().operation() instanceof Operation.Transfer
@@ -207,12 +207,11 @@ public final class Acting {
         return Optional.of(outcome);
     }
 
-    private void noteIfPublic(Action action) {
+    private void noteIfPublic(Intention intent, Action action) {
         if (sealsReference
-                && (action.operation() instanceof Operation.Transfer plain
-                        ? !plain.reference().isEmpty()
-                        : action.operation() instanceof Operation.PayDebt named
-                                && !(named.debt() instanceof Debt.Request))) {
+                && intent.operation() instanceof Operation.Transfer asked
+                && !asked.reference().isEmpty()
+                && !(action.operation() instanceof SealedTransfer)) {
             home().warn(
                             "operators can read this reference: it names a rent, an invoice or an earlier payment that they can read,"
                                     + " or the network is still in version 1");
