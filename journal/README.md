@@ -348,6 +348,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [v4-debts](v4-one-book-of-debts.md) One book of debts: a payment names what it pays, and nothing that can be named is forgotten
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger

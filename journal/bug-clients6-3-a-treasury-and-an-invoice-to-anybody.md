@@ -10,3 +10,5 @@
 So a treasury still cannot pay such an invoice, and a program that tries still gets *no such claim*.
 
 **Test.** `SlipsTest.aTreasuryIsToldWhyItCannotPayAnInvoiceToAnybody`, which was seen to fail. The page's refusal has no test.
+
+**Since [version 4](v4-one-book-of-debts.md),** officers vote on the debt itself, with its link's secret, so a treasury can pay any invoice.

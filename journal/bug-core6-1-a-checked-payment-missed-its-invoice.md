@@ -10,3 +10,5 @@ A member's own transfer needs no such word to pay a debt, and with it is still a
 **Test.** `OwedOrPaidTest.norOfTheNameOfTheInvoiceThatItPays` was seen to fail. The tester's script passes.
 
 **Open (attack13-1).** A tester of this fix showed on real nodes that such a treasury gets *cannot tell* for an invoice that was forgiven, and that `(checked)` then pays it. By reading, so it does for one that was paid in another way. `payFrom` asks about the doubt before the claims, and takes the plain name only for an open claim. The fix to try is to let a settled claim answer first. It has no expected failure.
+
+**Since [version 4](v4-one-book-of-debts.md),** `(checked)` lifts only the doubt about what older versions lost, and an invoice is never forgotten, so attack13-1 is mended.

@@ -41,3 +41,5 @@ Version 2 kept no filter. If it dropped any of a payer's marks, each of that pay
 **No fix is possible for a row.** Under version 1, one payer pays a link for 25 with the reference "Dues". Another sends 25 for "Dues" by hand, as she does each month. They sign the same bytes, so state, blocks and statements are equal. Each then puts those terms into a run. The first row is a repeat, and the second is due, but neither a node nor a client that reads all history can tell which it has. As after any transfer, the row is paid. `aRowDoesNotRepeatWhatVersion1SignedForARequest` is expected to fail.
 
 **k-33 is no bug.** *Request too old* says that the ledger cannot tell, and calls nothing paid.
+
+**Since [version 4](v4-one-book-of-debts.md),** no mark is dropped any more, and a request that version 2 may have dropped gets *cannot tell* under any date. A link that is made later is a new debt. The row after version 1 stays open.

@@ -19,3 +19,5 @@ At seed 5002794, version 2 had swept a refund away while its invoice was still o
 **Still open.** An invoice that was never refunded has the same records, and nodes keep no old blocks. Nor does an invoice say when it was billed or first paid. So a rule would have to refuse the first refund of every invoice that may be from version 2. It takes an invoice that stayed open for 400 days after its refund, and a seller who then asks for that refund again. `OwedOrPaidTest.aRefundThatVersion2HasForgottenIsNotOwedAgain` is expected to fail. So is `DebtModelTest.norIsARefundThatItDeleted`, which upgrades that seed after the sweep.
 
 A narrower refusal is possible, and was not built. Only a network that ran version 2 for over 400 days can have lost a refund, and version 3 could list the invoices that it bills there. That is one more entry for each invoice. An upgrade within those 400 days avoids the bug.
+
+**Since [version 4](v4-one-book-of-debts.md),** the upgrade lists the invoices of which version 2 may have lost a refund, and a refund of those gets *cannot tell* until the seller has searched the statement.
