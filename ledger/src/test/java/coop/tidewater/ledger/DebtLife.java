@@ -59,7 +59,12 @@ final class DebtLife {
     /** @param seen is told what kinds of things happen */
     DebtLife(long seed, int version, Consumer<String> seen) {
         var past = new Version1Past(new Random(new Random(~seed).nextLong()));
-        this.town = version == Version.FIRST ? Town.inVersion(version, past::recordOf) : Town.inVersion(version);
+        this.town = switch (version) {
+            case Version.FIRST -> Town.inVersion(version, past::recordOf);
+            // None of its leaps in time is a stall.
+            case Version.FOURTH -> new Town().withLongestGap(Duration.ofMillis(END_MILLIS));
+            default -> Town.inVersion(version);
+        };
         this.ledger = town.open();
         this.folk = new Townsfolk(new Random(new Random(seed).nextLong()), town, ledger);
         this.deeds = new DebtDeeds(folk, model);
