@@ -212,7 +212,7 @@ public final class AccessRules {
     /** Every change that an action makes to an access comes here. It is refused only if it would grow, and there is no room. */
     public Verdict store(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
-        long moreBytes = growthOf(number, account, access) + endedRents.bytesToReplace(number, account, access);
+        long moreBytes = growthOf(number, account, access) + endedRents.leastBytes(number, account, access);
         return moreBytes > 0 && !meter.limitsOf(account).allow(moreBytes)
                 ? Verdict.OVER_BUDGET
                 : storePrepaid(number, access);

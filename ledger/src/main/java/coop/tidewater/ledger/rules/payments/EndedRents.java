@@ -12,6 +12,9 @@ import coop.tidewater.protocol.state.Account;
  * adds up the months that are over, and one that is held only notes its last month. Its mandate's room covers either.
  */
 public record EndedRents(ClaimBook claims, long timeMillis) {
+    /** One for the months that are over, and one for each that can be open. */
+    private static final int MOST_CLAIMS_WITHOUT_ROOM = 3;
+
     /** @param before the payer's record, with the access that is stored */
     public void accrue(long payer, Account before, Access changed) {
         before.extended()
@@ -37,14 +40,14 @@ public record EndedRents(ClaimBook claims, long timeMillis) {
                 });
     }
 
-    /** A held rent can be replaced by another, which frees no room for the claims of the months that it has only noted. */
-    public long bytesToReplace(long payer, Account before, Access changed) {
+    /** What the claims of the rents that end take in any case. Whatever replaces a mandate must leave them that much of its room. */
+    public long leastBytes(long payer, Account before, Access changed) {
         return before.extended().stream()
                 .flatMap(Access::monthlies)
-                .filter(rent -> rent.held() && !goesOn(rent, changed))
+                .filter(rent -> !goesOn(rent, changed) && !goesOn(rent.onHold(), changed))
                 .mapToLong(rent -> Math.min(
                         claims.bytesToAccrue(payer, rent, lastMonthOf(payer, before, rent, changed)),
-                        3 * Prices.of(Claim.ofRent(rent.name(), rent.amount(), 0))))
+                        MOST_CLAIMS_WITHOUT_ROOM * Prices.of(Claim.ofRent(rent.name(), rent.amount(), 0))))
                 .sum();
     }
 
