@@ -10,9 +10,12 @@ import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Says in plain words what is owed. */
 public final class ClaimWords {
+    private static final int MAX_OFFERS = 12;
+
     private ClaimWords() {}
 
     static String of(ClaimChange change, Unit unit) {
@@ -28,10 +31,14 @@ public final class ClaimWords {
     }
 
     static String of(Debt debt, long paid, long amount, Unit unit) {
+        return "pay " + termsOf(debt, paid, amount, unit);
+    }
+
+    static String termsOf(Debt debt, long paid, long amount, Unit unit) {
         String what = debt instanceof Debt.Claimed claimed
                 ? nameOf(debt.name(), claimed.keyFor(0))
-                : "the request \"" + Words.harmless(debt.name()) + "\"";
-        return "pay %s to %s for %s%s"
+                : debt.name().isEmpty() ? "a request" : "the request \"" + Words.harmless(debt.name()) + "\"";
+        return "%s to %s for %s%s"
                 .formatted(
                         unit.format(amount),
                         partyOf(debt.creditor()),
@@ -53,6 +60,22 @@ public final class ClaimWords {
                     case ACCEPTED -> "";
                     case DECLINED -> ", declined";
                 };
+    }
+
+    /** A line for each, with the command that pays it. */
+    public static String ofOffers(List<Due> offers, Unit unit) {
+        String lines = offers.stream()
+                .limit(MAX_OFFERS)
+                .map(due -> "\n  %s\n    commons claim pay %s '%s'%s"
+                        .formatted(
+                                of(due, unit),
+                                partyOf(due.creditor()),
+                                Words.harmless(due.claim().name()).replace("'", "'\\''"),
+                                due.key().isOfRent()
+                                        ? " --month " + Months.named(due.key().month())
+                                        : ""))
+                .collect(Collectors.joining());
+        return lines + (offers.size() > MAX_OFFERS ? "\n  'commons claim list' shows the rest." : "");
     }
 
     public static String partyOf(long party) {
