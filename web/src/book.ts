@@ -107,7 +107,8 @@ export class Book {
 
   /** Whether its date is part of what it is. An earlier one is known by its terms alone. */
   isDated({ made }: Request): boolean {
-    return made > 0n && this.client.verifier.hadReachedBefore(4n, made * 1000n);
+    const { verifier } = this.client;
+    return made * 1000n > (verifier.foundingTime ?? 0n) && verifier.hadReachedBefore(4n, made * 1000n);
   }
 
   async #read<T>(query: Query<T>): Promise<Reading<T>> {

@@ -80,7 +80,7 @@ final class DebtLife {
         }
         this.firstDayOfVersion2 = version == Version.FIRST ? Claim.dayAt(past.moveMillis) : 0;
         if (version == Version.FOURTH) {
-            model.beginVersion4(0, false, (_, _) -> false);
+            model.beginVersion4(Town.FOUNDED_MILLIS / 1000 + 1, false, (_, _) -> false);
         }
         model.passTo(town.nowMillis());
         found();

@@ -252,6 +252,15 @@ class NamedDebtsTest extends TenantAndLandlord {
     }
 
     @Test
+    void aRequestFromBeforeTheFoundingIsKnownByItsTermsAndNeverLapses() {
+        passDays(500);
+        var old = new Debt.Request(LANDLORD, "Order 17", 1, 5);
+
+        assertThat(List.of(perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "Order 17", 1)), byLink(old)))
+                .containsExactly(DONE, ALREADY_PAID);
+    }
+
+    @Test
     void aLinksRecordGoesOnlyOnceNoFormOfItIsTaken() {
         town.vote(ledger, new Change.Issue(TENANT, 2_000));
         passDays(1);

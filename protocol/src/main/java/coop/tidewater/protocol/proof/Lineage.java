@@ -91,14 +91,14 @@ public final class Lineage {
         return committees.getLast();
     }
 
-    /** The second after the last block under an older version than that one, or 0 if there was none. */
+    /** The second after the last block under an older version than that one, or else after the founding. */
     public long firstSecondOf(int version) {
         return changes.stream()
                 .map(change -> change.lastBlock().header())
                 .filter(last -> committees.get((int) last.epoch()).roster().version() < version)
                 .mapToLong(last -> last.timeMillis() / 1000 + 1)
                 .max()
-                .orElse(0);
+                .orElse(genesis.timeMillis() / 1000 + 1);
     }
 
     /** Of the newest epoch. */
