@@ -23,6 +23,7 @@ import coop.tidewater.protocol.state.Restart;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
+import coop.tidewater.protocol.state.RunningTime;
 import coop.tidewater.protocol.tree.Sort.Format;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -115,6 +116,9 @@ public final class Sorts {
     /** Its bans, and the invitations that their guests' accounts do not show. */
     public static final Sort<Long, Listing> LISTINGS = byNumber(18, Owner.Kind.SPACE, Listing::decode, Listing::encode);
 
+    /** The other invitations: those that are a role in the guest's account, which the space's moderators may not read. */
+    public static final Sort<Long, Boolean> INVITED = new Sort<>(20, Owner.Kind.SPACE, Format.NUMBER, Format.NOTHING);
+
     /** One entry in a space by invitation. Without it, the tree's hash would confirm a guess at the members. */
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
@@ -182,6 +186,7 @@ public final class Sorts {
             MEMBERS,
             MODERATORS,
             LISTINGS,
+            INVITED,
             SALT,
             POLL_COUNT,
             ROLLS,
@@ -197,6 +202,11 @@ public final class Sorts {
             ACCOUNTS);
 
     private Sorts() {}
+
+    /** Whether its values are stored in {@link RunningTime}. */
+    public static boolean hasDeadlines(Sort<?, ?> sort) {
+        return sort.tag() == POLLS.tag() || sort.tag() == BYLAWS.tag() || sort.tag() == CONSTITUTION.tag();
+    }
 
     public static Sort<?, ?> withTag(int tag) {
         return ALL.stream()
