@@ -17,6 +17,7 @@
   rule and price. The new entry takes under ten bytes, within the 64 that an invitation is charged.
 - *Checking in the page* that somebody is in the space: before sort 20 no client could know, and afterwards it would be a race.
 
-Before the vote, the page and the command say that the list lacks those invitations, and the button says how many votes it takes back.
+The upgrade's one pass over the accounts lists the invitations that are open then. It opens a tree only for a guest, or for a
+member of over eight spaces. Before the vote, the page and the command say that the list lacks those invitations, and the button says how many votes it takes back.
 
 `InvoicesTest`, `RandomSpacesTest` and `ListsTest` hold the rules, and `invoice.test.ts` and `closed.test.ts` the page and the command.

@@ -1,6 +1,7 @@
 /** Writes docs/vectors.json. Each result is stated here by hand, except for the ids of actions. */
 
 import { readFileSync, writeFileSync } from "node:fs";
+import { withdrawalOf } from "../src/access.ts";
 import { Action, actionId, bare, type Operation, VERDICTS } from "../src/actions.ts";
 import {
   Anchor,
@@ -114,6 +115,7 @@ async function actions() {
     { kind: "recover", account: 9n, newKey: await provePossession(KEY, 9n) },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n, month: 684n },
+    { kind: "vote", account: 3n, motion: withdrawalOf({ kind: "halt" }) },
     { kind: "depart", account: 9n, coop: 3n },
     { kind: "drawRoll", space: 2n, roll: 4n, accounts: [7n, 9n, 300n], isLast: true },
     {
@@ -188,6 +190,7 @@ async function actions() {
       vector(
         action.operation.kind +
           ("month" in action.operation ? " for a month" : "") +
+          ("motion" in action.operation && "only" in action.operation.motion ? " to withdraw one" : "") +
           ("debt" in action.operation ? ` of kind ${action.operation.debt.kind}` : "") +
           ("seal" in action.operation ? " with a seal" : ""),
         Action.encode(action),

@@ -7,12 +7,18 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.Roles;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which version's rules make a block. */
 class VersionSwitchTest {
+    /** Of the same co-op as account 0. */
+    private static final long GUEST = 4;
+
     /** Version 2 knows no removal that keeps a ban, and takes it for that of a stranger. */
     private static final Operation REMOVAL = new Operation.Expel(Town.COMMONS, 3, false, true);
 
@@ -45,6 +51,29 @@ class VersionSwitchTest {
 
         assertThat(town.order(ledger).size()).isEqualTo(1);
         assertThat(town.order(ledger).size()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Version.SECOND, Version.THIRD})
+    void invitationsThatOnlyTheirGuestsCouldSeeAreListedInTheirSpaces(int version) {
+        Town town = Town.inVersion(version);
+        Ledger ledger = town.open();
+        var spaces = new ArrayList<Long>();
+        for (int count = 0; count <= Roles.MAX_IN_RECORD; count++) {
+            long space = town.perform(ledger, 0, new Operation.CreateSpace("board", false)).created().orElseThrow();
+            town.perform(ledger, 0, new Operation.Invite(space, GUEST));
+            spaces.add(space);
+            if (count > 0 && count < Roles.MAX_IN_RECORD) {
+                town.perform(ledger, GUEST, new Operation.Join(space));
+            }
+        }
+
+        town.upgrade(ledger);
+
+        assertThat(spaces.stream().filter(space -> Town.list(ledger, Sorts.INVITED, space).containsKey(GUEST)))
+                .containsExactly(spaces.getFirst(), spaces.getLast());
+        town.perform(ledger, GUEST, new Operation.Join(spaces.getLast()));
+        assertThat(Town.list(ledger, Sorts.INVITED, spaces.getLast())).isEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules;
 
 import coop.tidewater.ledger.rules.payments.DebtsOfVersion3;
 import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.ledger.rules.spaces.Memberships;
 import coop.tidewater.protocol.state.Account;
 
 /**
@@ -16,9 +17,11 @@ final class Upgrade {
 
     static void run(Records records, Trees trees, Meter meter, BlockContext block) {
         var debts = new DebtsOfVersion3(records, trees, meter, block);
+        var members = new Memberships(records, trees, meter);
         for (long number = 0; number < records.accounts().count(); number++) {
             Account account = records.accounts().peek(number);
             debts.convert(number, account);
+            members.listOldInvitations(number, account.roles());
         }
     }
 }

@@ -88,6 +88,18 @@ public final class Memberships {
         role.ifPresent(given -> meter.hold(given.isInSpace() ? member : giver, Prices.of(given)));
     }
 
+    /** Before version 4 only the guest's account had them. It opens a tree only for a guest, or for a member of many spaces. */
+    public void listOldInvitations(long guest, Roles inRecord) {
+        if (inRecord.invitationCount() == 0 && !inRecord.hasMore()) {
+            return;
+        }
+        inRecord.and(treesRoles(guest)).bySpace().forEach((space, role) -> {
+            if (!role.isInSpace()) {
+                trees.of(Sorts.INVITED, space).put(guest, true);
+            }
+        });
+    }
+
     private Roles recordsRoles(long member) {
         return accounts.get(member).orElseThrow().roles();
     }
