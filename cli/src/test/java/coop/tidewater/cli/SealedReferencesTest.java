@@ -154,31 +154,32 @@ class SealedReferencesTest {
         // This folder remembers nothing of it.
         String refusal = network.fails(invoice + atOneNode()).strip();
         assertThat(refusal).contains("paid already");
-        assertThat(network.fails(invoice + atOneNode() + refusal.substring(refusal.lastIndexOf(" --again"))))
+        assertThat(network.fails(
+                        invoice + " --beside-debts" + atOneNode() + refusal.substring(refusal.lastIndexOf(" --again"))))
                 .contains("paid already", "NOT done");
 
-        on("alice", "pay 2-92 3 --reference Order9 --public --as alice");
-        on("alice", "pay 2-92 4 --reference sealed:0:" + "0".repeat(40) + " --public --as alice");
+        on("alice", "pay 2-92 3 --reference Order9 --beside-debts --public --as alice");
+        on("alice", "pay 2-92 4 --reference sealed:0:" + "0".repeat(40) + " --beside-debts --public --as alice");
         assertThat(on("carol", "statement 2-92")).contains(",Order9,", ",(sealed),", ",Other,");
     }
 
     private void paysNothingTwice() throws IOException {
-        // None of Alice's lists or lines shows this name.
+        // None of Alice's lines shows this name.
         on("found", "claim invoice 0-98 No.8 20 --as found");
         on("found", "claim forgive 0-98 No.8 --as found");
         String settled = "pay 1-95 20 --reference No.8 --as alice" + atOneNode();
-        assertThat(terminal.fails("alice", settled)).contains("NOT done", "--public");
+        assertThat(terminal.fails("alice", settled)).contains("paid already");
         assertThat(terminal.fails("alice", settled + " --public")).contains("paid already");
-        assertThat(on("alice", "pay 2-92 2 --reference Plumber --as alice")).contains("with a sealed reference: done.");
+        assertThat(on("alice", "pay 2-92 2 --reference Plumber --beside-debts --as alice"))
+                .contains("with a sealed reference: done.");
 
         on("carol", "pay 0-98 30 --reference Garage --as carol");
         String grant = "mandate monthly Garage 0-98 40 --as carol";
         assertThat(terminal.fails("carol", grant + atOneNode())).contains("has been paid for");
         on("carol", grant + " --beside-rent");
         on("carol", "mandate monthly Shed 0-98 9 --as carol");
-        assertThat(terminal.fails("alice", "mandate collect --new --as alice" + atOneNode()))
-                .contains("--beside-rent");
-        assertThat(on("carol", "claim list 2-92")).contains("Garage").doesNotContain("Shed");
+        on("alice", "mandate collect --new --as alice");
+        assertThat(on("carol", "claim list 2-92")).doesNotContain("Garage", "Shed");
 
         String unsent = "pay 1-95 11 --reference Later --as carol";
         Files.writeString(network.folder.resolve("later.action"), on("carol", unsent + " --sign-only"));
