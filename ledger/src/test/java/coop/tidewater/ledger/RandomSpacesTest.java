@@ -113,6 +113,7 @@ class RandomSpacesTest {
             case Operation.Expel(long _, long member, boolean bans, boolean _) ->
                 moderates
                         && model.get(member).compareTo(own) < 0
+                        && (bans || model.get(member) != Standing.OUTSIDE)
                         && set(member, bans ? Standing.BANNED : Standing.OUTSIDE);
             case Operation.Publish _ -> own.compareTo(Standing.MEMBER) >= 0 && authors.add(signer);
             case Operation.Erase erase -> {
