@@ -3,7 +3,7 @@
 import { ROLES } from "./actions.ts";
 import { Claim, ClaimKey } from "./claims.ts";
 import { Key } from "./crypto.ts";
-import { BallotPaper, Constitution, Poll, PollKey, Roll } from "./polls.ts";
+import { BallotPaper, Constitution, constitutionPutOff, Poll, PollKey, pollPutOff, Roll } from "./polls.ts";
 import { KeyText, SpaceRecord } from "./records.ts";
 import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
@@ -55,18 +55,20 @@ export const sorts = {
   /** Its debts that have ended under version 4. Strangers can add to them, so read them by party. */
   paid: ofAccount(38, ClaimKey, Claim),
   /** A treasury's bylaws. */
-  constitution: ofAccount(70, Nothing, Constitution),
+  constitution: { ...ofAccount(70, Nothing, Constitution), putOff: constitutionPutOff },
   /** Moderators and admins are among them. */
   members: byNumber(16, "spaces", choice(ROLES)),
   /** With the admins. */
   moderators: byNumber(17, "spaces", choice(ROLES)),
   listings: byNumber(18, "spaces", Listing),
+  /** From version 4 on, the invitations that are not among its listings, since their guests' accounts show them. */
+  invited: byNumber(20, "spaces", Nothing),
   /** How many rolls and polls a space has had. They are numbered together. */
   pollCount: ofSpace(64, Nothing, KeyNumber),
   rolls: byNumber(65, "spaces", Roll),
-  polls: byNumber(66, "spaces", Poll),
+  polls: { ...byNumber(66, "spaces", Poll), putOff: pollPutOff },
   /** By treasury, for those whose officers are elected in the space. */
-  bylaws: byNumber(67, "spaces", Constitution),
+  bylaws: { ...byNumber(67, "spaces", Constitution), putOff: constitutionPutOff },
   /** `votersOf` and `ballotsOf` read these two. */
   voters: ofSpace(68, PollKey, bytes),
   ballots: ofSpace(69, PollKey, BallotPaper),

@@ -1,5 +1,5 @@
 import { type Access, accountName, type Entry, type Errand, type Operation } from "../../src/index.ts";
-import { isAwaited, isInEffect, motionOf, standingWords, wardOf } from "../access-words.ts";
+import { isAwaited, isInEffect, motionOf, standingWords, VOTE_IS_OVER, wardOf } from "../access-words.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
 import { ReceiptButton, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
@@ -81,6 +81,8 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
     const detail = `${credits(outcome.created ?? 0n)} has been paid of it by now, which this page had not seen. Nothing more was paid. Look at what is left before you pay again.`;
     return { tone: "bad", headline: "Refused", detail };
   }
+  if (outcome.verdict === "unfit change" && operation.kind === "vote" && operation.motion.kind === "withdraw")
+    return { tone: "bad", headline: "Too late", detail: `${VOTE_IS_OVER} Nothing was taken back.` };
   if (outcome.verdict !== "done") {
     return {
       tone: "bad",

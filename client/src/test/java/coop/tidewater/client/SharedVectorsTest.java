@@ -30,6 +30,7 @@ import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -245,6 +246,7 @@ class SharedVectorsTest {
             case "addKey" -> new Operation.AddKey(NewKey.forRotation(KEY, 7));
             case "vote" ->
                 new Operation.Vote(9, new Motion.Grant(new Mandate.ForRun(KEY.publicKey(), wages().id(), 500)));
+            case "vote to withdraw one" -> new Operation.Vote(3, Motion.Withdraw.of(Motion.HALT));
             case "recover" -> new Operation.Recover(9, NewKey.forRotation(KEY, 9));
             case "collect" -> new Operation.Collect(9, "Rent", 7, 450);
             case "collect for a month" -> new Operation.Collect(9, "Rent", 7, 450, 684);
@@ -275,6 +277,12 @@ class SharedVectorsTest {
             case "payFrom" ->
                 new Operation.PayFrom(3, new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000), 900);
             case "payRequest" -> new Operation.PayRequest(9, 450, "Invoice 7", 1_800_000_000);
+            case "payDebt of kind invoice" ->
+                new Operation.PayDebt(7, new Debt.Invoice(9, "No. 7", ClaimKey.ANYBODY, 5), 20, 30, false);
+            case "payDebt of kind refund" -> new Operation.PayDebt(3, new Debt.Refund(9, "No. 7"), 0, 5, false);
+            case "payDebt of kind month" -> new Operation.PayDebt(7, new Debt.Month(9, "Rent", 685), 0, 450, false);
+            case "payDebt of kind request" ->
+                new Operation.PayDebt(7, new Debt.Request(9, "", 12, 1_800_000_000), 0, 12, true);
             case "enrol" -> new Operation.Enrol(NewKey.forEnrolment(KEY));
             case "offerAccount" -> new Operation.OfferAccount(NewKey.forEnrolment(KEY), 86_400, OptionalLong.of(9));
             case "offerWithBalance" ->

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 class ListsTest {
     private static final long MEMBER = 4;
 
-    private final Town town = new Town();
+    private final Town town = new Town().withLongestGap(Duration.ofDays(1));
     private final Ledger ledger = town.open();
 
     /** Works every list out from the accounts alone. */
@@ -56,6 +56,11 @@ class ListsTest {
                     .forEach((space, role) -> Stream.of(Sorts.MEMBERS, Sorts.MODERATORS)
                             .limit(role.moderates() ? 2 : role.isInSpace() ? 1 : 0)
                             .forEach(sort -> expect.accept(List.of(sort, space), role)));
+            account.roles().bySpace().forEach((space, role) -> {
+                if (!role.isInSpace()) {
+                    expect.accept(List.of(Sorts.INVITED, space), true);
+                }
+            });
             account.extended().ifPresent(access -> {
                 Office.in(access).forEach((trustee, office) -> expect.accept(List.of(Sorts.WARDS, trustee), office));
                 access.monthlies()
@@ -65,7 +70,7 @@ class ListsTest {
             });
         }
         for (Sort<Long, ?> sort :
-                List.of(Sorts.ACCOUNTS, Sorts.MEMBERS, Sorts.MODERATORS, Sorts.WARDS, Sorts.TENANTS)) {
+                List.of(Sorts.ACCOUNTS, Sorts.MEMBERS, Sorts.MODERATORS, Sorts.INVITED, Sorts.WARDS, Sorts.TENANTS)) {
             for (long owner = 0;
                     owner < summary.extentOf(sort.ownerKind().table()).count();
                     owner++) {
@@ -143,7 +148,7 @@ class ListsTest {
                         new Motion.Appoint(Board.ofGuardians(AccessTest.trustees(5, 6), 2, Duration.ofSeconds(9)))));
         assertThat(Town.list(ledger, Sorts.WARDS, 5)).isEqualTo(Map.of(MEMBER, Office.PROPOSED));
 
-        town.pass(Duration.ofDays(4).toMillis());
+        town.run(ledger, Duration.ofDays(4).toMillis());
         perform(MEMBER, new Operation.Transfer(1, 1));
 
         assertThat(Town.list(ledger, Sorts.WARDS, 6)).isEqualTo(Map.of(MEMBER, Office.GUARDIAN));

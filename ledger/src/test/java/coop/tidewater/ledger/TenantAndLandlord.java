@@ -45,7 +45,7 @@ abstract class TenantAndLandlord {
     static final Duration DELAY = Duration.ofDays(3);
     static final SigningKey FRESH = Town.key("fresh");
 
-    Town town = new Town();
+    Town town = new Town().withLongestGap(DELAY);
     Ledger ledger = town.open();
 
     Verdict sealedBesides(List<Long> names) {
