@@ -34,7 +34,7 @@ Filing by the operation's own bytes looked natural and is wrong: a repeated comm
 
 ## What I got wrong first
 
-- **A treasury's late officer.** Version 3 paid equal terms once for ever, so a third officer's approval after the quorum did nothing. Under the new operation it read the new `paid`, and began a vote on the next part. The treasury's statement is now searched,
+- **A treasury's late officer.** Version 3 paid equal terms once for ever, so a third officer's approval after the quorum did nothing. Under the new operation it read the new `paid`, and began a vote on the next part. The treasury's last 1,000 lines are now searched, however old,
   and a failure to get it stops the approval. My first version resolved only accepted invoices, so the late officer fell back to the old operation, which had no mark of the first part. `officersPayEachMonthAndPartOnceHoweverTheyAsk` failed on that.
 - **Officers who ask in different ways** (by hand, by link, by `claim pay`) made different motions. A command now joins a pending motion on the same terms.
 - **A link without a reference and a wrong `--again`** passed as a plain transfer once last week's link no longer counted as a repeat. I found that while porting `SecondDeviceTest`, which now has the case.

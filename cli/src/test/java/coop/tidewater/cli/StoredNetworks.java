@@ -82,7 +82,7 @@ abstract class StoredNetworks {
                                         .isEqualTo(receipt.receipt().inclusion()));
             }
         }
-        commons("pay carol 3 --reference Afterwards --as alice");
+        commons("pay carol 3 --reference Afterwards --beside-debts --as alice");
         stop();
         assertThat(commons("audit @net/node0/node.conf")).contains("Nothing differs");
     }
@@ -112,6 +112,12 @@ abstract class StoredNetworks {
     }
 
     void resume() throws Exception {
+        start();
+        upgrade();
+    }
+
+    /** The network stays in its version. */
+    void start() throws Exception {
         var demo = new DemoNetwork(wallet, Duration.ofDays(daysAhead()), true);
         Genesis genesis = demo.genesis().orElseThrow();
         var nodes = new ArrayList<Node>();
@@ -123,6 +129,9 @@ abstract class StoredNetworks {
         while (!nodes.stream().limit(SEATED).allMatch(node -> node.status().isBack())) {
             Thread.sleep(50);
         }
+    }
+
+    void upgrade() throws IOException {
         Home home = CommandLine.populateCommand(new AtHome(), "--dir=" + wallet.path()).home;
         try (var session =
                 new Session(home, wallet.network(), Patience.STANDARD.givingUpAfter(Duration.ofMinutes(1)), true)) {

@@ -97,9 +97,9 @@ class Version3NetworksTest extends StoredNetworks {
         assertThat(commons("claim list farm")).contains("\"Seed\": 20.00 EUR left");
         assertThat(commons("claim list carol --settled")).contains("Paid", "Forgiven", "Declined");
         String before = balanceOf("carol");
-        refused("link pay " + expected("eggs").getFirst() + " 12 --as erin");
-        refused("pay carol 10 --reference Paid --as erin");
-        refused("pay carol 11 --reference Forgiven --as erin");
+        refused("link pay " + expected("eggs").getFirst() + " 12 --beside-debts --as erin");
+        refused("pay carol 10 --reference Paid --beside-debts --as erin");
+        refused("pay carol 11 --reference Forgiven --beside-debts --as erin");
         refused("claim pay carol Seed 10 --for farm --as carol");
         assertThat(refused("pay @net/may.csv --run wages --as alice")).containsIgnoringCase("already");
         assertThat(balanceOf("carol")).isEqualTo(before);
@@ -111,6 +111,33 @@ class Version3NetworksTest extends StoredNetworks {
         assertThat(commons("pay dana 6 --reference Half-approved --from farm --as bob"))
                 .contains("done");
         assertThat(commons("claim list carol")).doesNotContain("Offered", "Raffle", "Parts");
+    }
+
+    @Test
+    void thisReleasePaysBeforeTheVoteAndRepeatsNothingAfterIt() throws Exception {
+        unpack(Moment.STOPPED);
+        start();
+        String link = commons("link request carol 4 --reference Milk").strip();
+        List<String> once = List.of(
+                "link pay " + link + " 4 --as bob",
+                "claim pay carol Parts 7 --as erin",
+                "pay carol 2 --reference Garage --as erin",
+                "claim pay carol Garage 3 --month 2027-02 --as erin",
+                "claim pay alice Shed --as erin");
+
+        assertThat(refused("pay carol 20 --reference April --as erin")).contains("'Garage' --month 2027-04");
+        for (String month : List.of("2027-03", "2027-04")) {
+            assertThat(refused("claim pay carol Garage --month " + month + " --as erin")).contains("must first be upgraded");
+        }
+        once.forEach(this::commons);
+        commons("link pay " + link + " 4 --from farm --as alice");
+        commons("claim pay carol Seed 10 --paid 10 --for farm --as alice");
+        upgrade();
+
+        once.forEach(this::refused);
+        assertThat(commons("link pay " + link + " 4 --from farm --as bob")).contains(": done");
+        commons("claim pay carol Garage --month 2027-04 --as erin");
+        assertThat(commons("claim list erin")).contains("\"Parts\": 23.00 EUR left", "for 2027-02: 7.00 EUR left");
     }
 
     /** Whether the ledger has done them or not, their commands have not heard of it. */

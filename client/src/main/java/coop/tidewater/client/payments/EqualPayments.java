@@ -45,7 +45,11 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
                         .map(opening -> PaymentName.same(opening.text(), terms.reference()))
                         .orElse(true)
                 : termsOf(earlier).isPresent() && !(leavesAMark(earlier) && leavesAMark(wish));
-        return linesSince(Math.max(0, present.block().timeMillis() - RECENT.toMillis()))
+        // An officer may come to a payment months after the others.
+        boolean isTreasury = present.value()
+                .filter(own -> own.accessAt(present.block().timeMillis()).board().areOfficers())
+                .isPresent();
+        return linesSince(isTreasury ? 0 : Math.max(0, present.block().timeMillis() - RECENT.toMillis()))
                 .limit(RECENT_LINES)
                 .takeWhile(line -> line.position() > after)
                 .filter(line -> mayPay(line, terms)
