@@ -60,7 +60,9 @@ class VersionSwitchTest {
         Ledger ledger = town.open();
         var spaces = new ArrayList<Long>();
         for (int count = 0; count <= Roles.MAX_IN_RECORD; count++) {
-            long space = town.perform(ledger, 0, new Operation.CreateSpace("board", false)).created().orElseThrow();
+            long space = town.perform(ledger, 0, new Operation.CreateSpace("board", false))
+                    .created()
+                    .orElseThrow();
             town.perform(ledger, 0, new Operation.Invite(space, GUEST));
             spaces.add(space);
             if (count > 0 && count < Roles.MAX_IN_RECORD) {
@@ -70,7 +72,8 @@ class VersionSwitchTest {
 
         town.upgrade(ledger);
 
-        assertThat(spaces.stream().filter(space -> Town.list(ledger, Sorts.INVITED, space).containsKey(GUEST)))
+        assertThat(spaces.stream()
+                        .filter(space -> Town.list(ledger, Sorts.INVITED, space).containsKey(GUEST)))
                 .containsExactly(spaces.getFirst(), spaces.getLast());
         town.perform(ledger, GUEST, new Operation.Join(spaces.getLast()));
         assertThat(Town.list(ledger, Sorts.INVITED, spaces.getLast())).isEmpty();

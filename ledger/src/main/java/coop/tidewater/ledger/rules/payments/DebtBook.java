@@ -41,7 +41,8 @@ public final class DebtBook {
         this.accessRules = accessRules;
         this.source = new TreeSource(trees);
         this.timeMillis = block.timeMillis();
-        this.datedFromSecond = Math.max(block.genesis().timeMillis(), block.versionEnds().lastMillis()) / 1000 + 1;
+        this.datedFromSecond =
+                Math.max(block.genesis().timeMillis(), block.versionEnds().lastMillis()) / 1000 + 1;
     }
 
     private record TreeSource(Trees trees) implements Book.Source {
