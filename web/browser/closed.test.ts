@@ -204,3 +204,27 @@ test("an erased post leaves another member's open page within seconds", async ({
   // The page reads all its posts again every 30 s.
   await expect(bens.posts).toContainText("Erased.", { timeout: 15_000 });
 });
+
+test("an admin sees who may still enter, and is told that a stranger was not in the space", async ({ town }) => {
+  const [ann, ben, cy] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createClosedSpace", name: "Board", showsPast: false });
+  await ann.does({ kind: "invite", space, member: ben.account });
+  const anns = await visit(ann, space);
+  await anns.unfold("Invitations, bans and roles");
+  const listed = anns.page.getByRole("list", { name: "Bans and invitations" });
+  await expect(listed).toContainText(`${ben.number} is invited`);
+  expect(await town.network.commons("list", "bans", String(space), "--as", ann.keyName)).toContain(
+    `${ben.number} is invited`,
+  );
+  await anns.look("invited");
+
+  await anns.submit({ "Account to remove": cy.number }, "Remove");
+  await anns.confirm();
+  await expect(anns.log).toContainText(/Refused.*not in the space/);
+  await anns.press("Close");
+  await anns.press("Withdraw");
+  await anns.confirm();
+  await anns.saved();
+  await expect(anns.page.getByText("Nobody is on this list.")).toBeVisible();
+  expect((await ben.act({ kind: "join", space })).receipt.inclusion.outcome.verdict).toBe("not invited");
+});

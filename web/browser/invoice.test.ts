@@ -49,3 +49,25 @@ test("an officer finds the treasury in a list and pays an invoice, and a bookkee
   await clerks.saved();
   expect((await treasury.state())?.balance).toBe(660n);
 });
+
+test("an officer takes back one approval and keeps the others, on the page and by the command", async ({ town }) => {
+  const [treasury, ann, bob] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  await treasury.names([ann, bob], 0n);
+  const terms = { treasury: treasury.account, recipient: bob.account, amount: 5n, made: 0n, left: 0n };
+  for (const reference of ["Flour", "Oven", "Salt"]) await ann.act({ kind: "payFrom", ...terms, reference });
+  const anns = await ann.phone();
+  await anns.open("Keys");
+  await anns.submit({ "Of which account": treasury.number }, "Show it");
+  const votes = anns.page.getByLabel("Votes").getByRole("listitem");
+
+  await votes.filter({ hasText: "Oven" }).getByRole("button", { name: "Take it back" }).click();
+  await expect(anns.dialog).toContainText(/take back your vote to pay 5 credits to .* for “Oven”/);
+  await anns.confirm();
+  await anns.saved();
+  await expect(votes).toHaveText([/Flour/, /Salt/]);
+  await anns.look("approvals");
+
+  await town.network.settle();
+  await town.network.commons("access", "withdraw", "--only", "Salt", "--for", treasury.number, "--as", ann.keyName);
+  await expect(votes).toHaveText([/Flour/]);
+});

@@ -19,6 +19,7 @@ import {
 import { keyWords, mandateWords, motionWords, refusal, when } from "./words.ts";
 
 export const LOCKED = "The account is locked: it can be paid, and nothing can leave it.";
+export const VOTE_IS_OVER = "That vote is no longer open. It may have been carried already.";
 
 export const motionOf = (change: AccessChange & { kind: "vote" | "recover" }): Motion =>
   change.kind === "vote" ? change.motion : { kind: "keepOnly", key: change.newKey.key };
@@ -73,6 +74,7 @@ export function whyRefused(verdict: Verdict, change: AccessChange, access: Acces
     return `“${nameOf(motion.mandate)}” has been paid in this month already. Start next month.`;
   }
   if (verdict !== "unfit change") return refusal(verdict);
+  if (motion.kind === "withdraw") return VOTE_IS_OVER;
   const { keys, board, mandates } = access;
   if (motion.kind !== "grant" && isInEffect(motion, access)) return "That is so already.";
   if (motion.kind === "grant" && mandates.length >= 16) return "The account has 16 standing payments. Stop one first.";
@@ -84,9 +86,7 @@ export function whyRefused(verdict: Verdict, change: AccessChange, access: Acces
   if (motion.kind === "revoke" && !hasKey(access, motion.key) && board.trustees.length <= board.quorum) {
     return "Too few officers would be left to decide. Name others instead.";
   }
-  return board.areOfficers
-    ? "You back as many motions as an officer can. Take your votes back first."
-    : refusal(verdict);
+  return board.areOfficers ? "You back as many motions as an officer can. Take a vote back first." : refusal(verdict);
 }
 
 export function isInEffect(motion: Motion, access: Access): boolean {

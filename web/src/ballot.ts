@@ -8,6 +8,7 @@ import {
   isSameMotion,
   keeps,
   type Motion,
+  takesBack,
   type Vote,
 } from "./access.ts";
 import { concat, equal } from "./wire.ts";
@@ -25,8 +26,9 @@ export function cast(electorate: Electorate, before: Access, vote: Vote): Access
   const { motion } = vote;
   if (needsNobodyElse(before, vote)) return carrying(before, motion);
   const standing = before.votes.filter(whoseKey(electorate, before, hasKey));
-  const replacesAll = !before.board.areOfficers || motion.kind === "withdraw";
-  const votes = standing.filter((old) => old.voter !== vote.voter || !(replacesAll || isFor(motion)(old)));
+  const isReplaced = (old: Vote) =>
+    motion.kind === "withdraw" ? takesBack(motion, old.motion) : !before.board.areOfficers || isFor(motion)(old);
+  const votes = standing.filter((old) => old.voter !== vote.voter || !isReplaced(old));
   if (motion.kind !== "withdraw") votes.push(vote);
   const voted: Access = { ...before, votes, pending: undefined, pause: undefined };
   const counts = whoseKey(electorate, before, keeps);

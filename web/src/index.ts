@@ -25,8 +25,10 @@ export {
   NO_BOARD,
   nameOf,
   openMonths,
+  takesBack,
   type Vote,
   votingKey,
+  withdrawalOf,
 } from "./access.ts";
 export { type AccountExport, exportAccount, exportAsJson } from "./account-export.ts";
 export {

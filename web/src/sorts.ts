@@ -59,6 +59,8 @@ export const sorts = {
   /** With the admins. */
   moderators: byNumber(17, "spaces", choice(ROLES)),
   listings: byNumber(18, "spaces", Listing),
+  /** From version 4 on, the invitations that are not among its listings, since their guests' accounts show them. */
+  invited: byNumber(20, "spaces", Nothing),
   /** How many rolls and polls a space has had. They are numbered together. */
   pollCount: ofSpace(64, Nothing, KeyNumber),
   rolls: byNumber(65, "spaces", Roll),

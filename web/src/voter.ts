@@ -17,6 +17,7 @@ import {
   mandateCalled,
   nameOf,
   openMonths,
+  takesBack,
   votingKey,
 } from "./access.ts";
 import type { Verdict } from "./actions.ts";
@@ -66,6 +67,12 @@ export function vote(electorate: Electorate, signer: Voter, ward: Party, motion:
     : check(electorate, signer, ward, motion);
   if (verdict !== "done") return verdict;
   const voter = BigInt(place);
+  if (
+    motion.kind === "withdraw" &&
+    motion.only &&
+    !ward.access.votes.some((own) => own.voter === voter && takesBack(motion, own.motion))
+  )
+    return "unfit change";
   const named = trustee?.key;
   const isNoted = named
     ? !equal(named, signer.key)

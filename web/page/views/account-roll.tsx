@@ -2,7 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import { queries, type Sort } from "../../src/index.ts";
+import { queries, type Range, type Sort } from "../../src/index.ts";
 import { Form, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { Who } from "./payee.tsx";
@@ -23,15 +23,27 @@ export function AccountRoll<V>(props: Props<V>) {
   return (
     <details onToggle={({ currentTarget }) => (isOpen.value = currentTarget.open)}>
       <summary>{props.title}</summary>
-      {isOpen.value && <OpenRoll {...props} />}
+      {isOpen.value && (
+        <OpenRoll
+          key={String(props.owner)}
+          {...props}
+          read={(from) => partOf(props.session, props.sort, props.owner, from)}
+        />
+      )}
     </details>
   );
 }
 
-export function OpenRoll<V>({ session, title, sort, owner, detail }: Props<V>) {
+type OpenProps<V> = Omit<Props<V>, "sort" | "owner"> & {
+  readonly read: (from: bigint) => Promise<Range<bigint, V> | undefined>;
+};
+
+export const partOf = async <V,>({ connection }: Session, sort: Sort<bigint, V>, owner: bigint, from: bigint) =>
+  (await connection.read(queries.entries(sort, owner, from, SHOWN_AT_ONCE))).value;
+
+export function OpenRoll<V>({ session, title, read, detail }: OpenProps<V>) {
   const from = useSignal(0n);
-  const read = () => session.connection.read(queries.entries(sort, owner, from.value, SHOWN_AT_ONCE));
-  const part = useWatched(read, [owner, from.value, session.receipts]).value?.value;
+  const part = useWatched(() => read(from.value), [from.value, session.receipts]).value;
   if (!part) return <p>Looking…</p>;
   return (
     <>

@@ -6,7 +6,7 @@ import { Field, type Fields, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { knownUnit } from "../unit.ts";
 import { amountFigure, credits } from "../words.ts";
-import { OpenRoll } from "./account-roll.tsx";
+import { OpenRoll, partOf } from "./account-roll.tsx";
 import { PayeeName, payeeOf } from "./payee.tsx";
 
 interface Props {
@@ -53,8 +53,7 @@ function OpenLimits({ session, coop }: Props) {
       <OpenRoll
         session={session}
         title="Limits that you have set"
-        sort={sorts.creditLines}
-        owner={session.account}
+        read={(from) => partOf(session, sorts.creditLines, session.account, from)}
         detail={(_, { limit, backed }) =>
           `${amountFigure(limit)}${backed > limit ? `, and owed ${amountFigure(backed)} then` : ""}`
         }

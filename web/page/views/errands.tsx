@@ -1,5 +1,5 @@
 import { type Access, accountName, type Entry, type Errand, meaningOf } from "../../src/index.ts";
-import { isAwaited, isInEffect, motionOf, standingWords, wardOf } from "../access-words.ts";
+import { isAwaited, isInEffect, motionOf, standingWords, VOTE_IS_OVER, wardOf } from "../access-words.ts";
 import { ReceiptButton, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { figure, operationWords, refusal, setbackWords, when } from "../words.ts";
@@ -76,6 +76,8 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
           detail: `It waits no more: enough officers have decided it, or its votes were taken back. The treasury's statement and lists show which. ${checked}`,
         };
   }
+  if (outcome.verdict === "unfit change" && operation.kind === "vote" && operation.motion.kind === "withdraw")
+    return { tone: "bad", headline: "Too late", detail: `${VOTE_IS_OVER} Nothing was taken back.` };
   if (outcome.verdict !== "done") {
     return {
       tone: "bad",

@@ -1,10 +1,10 @@
 /** Who is in a space: the member's own standing, and what moderators can do about others. */
-import { accountName, parseAccountName, queries, type Role, type Space, sorts } from "../../src/index.ts";
+import { accountName, parseAccountName, queries, type Range, type Role, type Space, sorts } from "../../src/index.ts";
 import { ConfirmedForm, type Question } from "../confirmation.tsx";
 import { Card, Choice, Field, type Fields, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { counted } from "../words.ts";
-import { AccountRoll, OpenRoll } from "./account-roll.tsx";
+import { AccountRoll, OpenRoll, partOf } from "./account-roll.tsx";
 
 interface Props {
   readonly session: Session;
@@ -24,6 +24,31 @@ export async function listingOf({ connection }: Session, space: bigint, member: 
   return (await connection.read(queries.space(space))).value?.version1Listings.find(
     ({ account }) => account === member,
   );
+}
+
+/** The ledger has two lists of those, and this gives both as far as both have been read. */
+async function bansAndInvitations(
+  session: Session,
+  space: bigint,
+  from: bigint,
+): Promise<Range<bigint, { isBan: boolean }>> {
+  const [listings, invited] = await Promise.all([
+    partOf(session, sorts.listings, space, from),
+    session.connection.version >= 4n ? partOf(session, sorts.invited, space, from) : undefined,
+  ]);
+  const [next] = [listings?.next, invited?.next]
+    .filter((key) => key !== undefined)
+    .sort((one, other) => Number(one - other));
+  const all = [
+    ...(listings?.entries ?? []),
+    ...(invited?.entries ?? []).map(({ key }) => ({ key, value: { isBan: false } })),
+  ];
+  return {
+    entries: all
+      .filter(({ key }) => next === undefined || key < next)
+      .sort((one, other) => Number(one.key - other.key)),
+    next,
+  };
 }
 
 /** `isBanned` is undefined if no node shows this member the space's list, which may then hold an invitation too. */
@@ -147,8 +172,7 @@ export function Roles({ session, number: space, isAdmin }: Props & { isAdmin: bo
           <OpenRoll
             session={session}
             title="Bans and invitations"
-            sort={sorts.listings}
-            owner={space}
+            read={(from) => bansAndInvitations(session, space, from)}
             detail={(account, { isBan }) => (
               <>
                 {` is ${isBan ? "banned" : "invited"}`}
@@ -156,6 +180,9 @@ export function Roles({ session, number: space, isAdmin }: Props & { isAdmin: bo
               </>
             )}
           />
+        )}
+        {session.connection.version < 4n && (
+          <p class="notice">Until this network has been upgraded, invitations within a co-op are not listed.</p>
         )}
       </details>
     </Card>

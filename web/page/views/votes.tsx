@@ -8,6 +8,7 @@ import {
   provePossession,
   type Signer,
   type Vote,
+  withdrawalOf,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
@@ -34,6 +35,9 @@ export function Votes({ session, account, access }: Guarded) {
   const hasFallen = (vote: Vote) =>
     vote.voter === voter && session.access && !hasKey(session.access, vote.laterKey ?? ownKey);
   const own = votes.filter((vote) => vote.voter === voter && !hasFallen(vote)).map(({ motion }) => motion);
+  const castCount = votes.filter((vote) => vote.voter === voter).length;
+  // Only an officer can back several motions.
+  const takesBackEach = board.areOfficers && session.connection.version >= 4n;
   // A new key is taken only from its owner's own link, and a run only from its rows: the ledger shows too little of either.
   // And nobody should vote themselves out by a slip.
   const mayAgree = (motion: Motion) =>
@@ -77,6 +81,14 @@ export function Votes({ session, account, access }: Guarded) {
               )}
             </span>
             {mayAgree(vote.motion) && <ConfirmedForm button="Agree" quiet review={() => agree(vote.motion)} />}
+            {takesBackEach && vote.voter === voter && (
+              <VoteButton
+                session={session}
+                account={account}
+                button="Take it back"
+                motion={withdrawalOf(vote.motion)}
+              />
+            )}
           </li>
         ))}
       </ul>
@@ -101,8 +113,13 @@ export function Votes({ session, account, access }: Guarded) {
               motion={{ kind: "halt" }}
             />
           )}
-          {votes.some((vote) => vote.voter === voter) && (
-            <VoteButton session={session} account={account} button="Take my vote back" motion={{ kind: "withdraw" }} />
+          {!takesBackEach && castCount > 0 && (
+            <VoteButton
+              session={session}
+              account={account}
+              button={castCount > 1 ? `Take all ${castCount} of my votes back` : "Take my vote back"}
+              motion={{ kind: "withdraw" }}
+            />
           )}
         </div>
       )}

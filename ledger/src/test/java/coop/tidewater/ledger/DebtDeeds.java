@@ -231,7 +231,7 @@ final class DebtDeeds {
     private List<Deed> asHolders(long account, Operation operation) {
         var deeds = new ArrayList<>(folk.asHolders(account, operation));
         if (account == TREASURY) {
-            deeds.addAll(folk.asTrustees(account, new Operation.Vote(account, new Motion.Withdraw())));
+            deeds.addAll(folk.asTrustees(account, new Operation.Vote(account, Motion.WITHDRAW)));
         }
         return deeds;
     }

@@ -60,6 +60,27 @@ class InvoicesTest {
     }
 
     @Test
+    void anOfficerTakesBackOneApprovalAndHearsIfItIsPaidAlready() {
+        pay(5, 30, "No. 7");
+        pay(5, 40, "No. 8");
+        List<Motion> approved = treasury().accessAt(0).votes().stream()
+                .map(vote -> vote.motion())
+                .toList();
+        List<Operation> withdrawals = approved.stream()
+                .<Operation>map(motion -> new Operation.Vote(TREASURY, Motion.Withdraw.of(motion)))
+                .toList();
+
+        assertThat(town.perform(ledger, 6, withdrawals.getFirst()).verdict())
+                .as("another's")
+                .isEqualTo(Verdict.UNFIT_CHANGE);
+        assertThat(town.perform(ledger, 5, withdrawals.getFirst()).verdict()).isEqualTo(Verdict.DONE);
+
+        assertThat(List.of(pay(6, 30, "No. 7"), pay(6, 40, "No. 8"))).containsExactly(Verdict.APPROVED, Verdict.DONE);
+        assertThat(town.perform(ledger, 5, withdrawals.getLast()).verdict()).isEqualTo(Verdict.UNFIT_CHANGE);
+        assertThat(spent()).isEqualTo(40);
+    }
+
+    @Test
     void anApprovalGoesWithTheKeyThatGaveIt() {
         pay(5, 30, "No. 7");
         town.perform(ledger, 5, new Operation.RotateKey(NewKey.forRotation(Town.key("new"), 5)));

@@ -56,6 +56,11 @@ class ListsTest {
                     .forEach((space, role) -> Stream.of(Sorts.MEMBERS, Sorts.MODERATORS)
                             .limit(role.moderates() ? 2 : role.isInSpace() ? 1 : 0)
                             .forEach(sort -> expect.accept(List.of(sort, space), role)));
+            account.roles().bySpace().forEach((space, role) -> {
+                if (!role.isInSpace()) {
+                    expect.accept(List.of(Sorts.INVITED, space), true);
+                }
+            });
             account.extended().ifPresent(access -> {
                 Office.in(access).forEach((trustee, office) -> expect.accept(List.of(Sorts.WARDS, trustee), office));
                 access.monthlies()
@@ -65,7 +70,7 @@ class ListsTest {
             });
         }
         for (Sort<Long, ?> sort :
-                List.of(Sorts.ACCOUNTS, Sorts.MEMBERS, Sorts.MODERATORS, Sorts.WARDS, Sorts.TENANTS)) {
+                List.of(Sorts.ACCOUNTS, Sorts.MEMBERS, Sorts.MODERATORS, Sorts.INVITED, Sorts.WARDS, Sorts.TENANTS)) {
             for (long owner = 0;
                     owner < summary.extentOf(sort.ownerKind().table()).count();
                     owner++) {

@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Role;
+import coop.tidewater.protocol.tree.Sorts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -63,6 +64,12 @@ class RandomSpacesTest {
                         .as("%s of seed %d, with %s", action, seed, model)
                         .isEqualTo(perform(signer, operation));
                 seen.add(outcome.verdict());
+                long listed = state.all(Sorts.LISTINGS, 0L)
+                        .filter(listing -> !listing.isBan())
+                        .count();
+                assertThat(listed + state.all(Sorts.INVITED, 0L).count())
+                        .as("those who may still enter")
+                        .isEqualTo(Collections.frequency(model.values(), Standing.INVITED));
                 long priceOfPeople = model.values().stream()
                         .mapToLong(standing -> standing == Standing.OUTSIDE
                                 ? 0
@@ -113,6 +120,7 @@ class RandomSpacesTest {
             case Operation.Expel(long _, long member, boolean bans, boolean _) ->
                 moderates
                         && model.get(member).compareTo(own) < 0
+                        && (bans || model.get(member) != Standing.OUTSIDE)
                         && set(member, bans ? Standing.BANNED : Standing.OUTSIDE);
             case Operation.Publish _ -> own.compareTo(Standing.MEMBER) >= 0 && authors.add(signer);
             case Operation.Erase erase -> {

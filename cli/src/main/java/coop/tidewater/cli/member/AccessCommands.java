@@ -1,7 +1,10 @@
 package coop.tidewater.cli.member;
 
 import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.user.AccessWords;
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
@@ -62,9 +65,38 @@ public final class AccessCommands {
         voting.vote(_ -> Motion.HALT);
     }
 
-    @Command(name = "withdraw", description = "Take your votes back.")
-    void withdraw(@Mixin Voting voting) throws IOException {
-        voting.vote(_ -> Motion.WITHDRAW);
+    @Command(name = "withdraw", description = "Take all your votes back, or one of them.")
+    void withdraw(
+            @Mixin Voting voting,
+            @Option(
+                            names = "--only",
+                            paramLabel = "WORDS",
+                            description = "Only the vote that has these words, as 'commons account' shows it.")
+                    @Nullable
+                    String words)
+            throws IOException {
+        voting.vote(
+                session -> words == null ? Motion.WITHDRAW : Motion.Withdraw.of(ownVoteWith(words, voting, session)));
+    }
+
+    private static Motion ownVoteWith(String words, Voting voting, Session session) {
+        Acting acting = voting.acting();
+        Access access = session.access(voting.ward());
+        List<Motion> found =
+                access
+                        .voter(
+                                voting.ward(),
+                                acting.signersAccount(),
+                                acting.key().secret().publicKey())
+                        .stream()
+                        .boxed()
+                        .flatMap(voter -> access.motionsOf(voter).stream())
+                        .filter(motion -> AccessWords.of(motion, session.unit()).contains(words))
+                        .toList();
+        if (found.size() != 1) {
+            throw new CommandException(found.size() + " of your open votes have those words, and nothing was sent");
+        }
+        return found.getFirst();
     }
 
     @Command(name = "revoke", description = "Vote to remove a device's key, a guardian's or an officer's.")

@@ -6,6 +6,7 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.tree.Sort;
@@ -38,11 +39,25 @@ public final class ListCommands {
         show(online, Sorts.MODERATORS, space, role -> " " + Words.of(role));
     }
 
-    @Command(
-            name = "bans",
-            description = "A space's bans, and the invitations that their guests' accounts do not show.")
+    @Command(name = "bans", description = "A space's bans, and all who are invited to it.")
     void bans(@Mixin Online online, @Parameters(paramLabel = SPACE) long space) throws IOException {
-        show(online, Sorts.LISTINGS, space, listing -> listing.isBan() ? " is banned" : " is invited");
+        Home home = online.home();
+        String name = "space " + space;
+        try (Session session = online.open()) {
+            long count = session.list(
+                    Sorts.LISTINGS,
+                    space,
+                    name,
+                    (account, listing) ->
+                            home.say(AccountName.of(account) + (listing.isBan() ? " is banned" : " is invited")));
+            if (session.governance().roster().version() >= Version.FOURTH) {
+                count += session.list(
+                        Sorts.INVITED, space, name, (account, _) -> home.say(AccountName.of(account) + " is invited"));
+            } else {
+                home.warn("until the network has voted for version 4, invitations within a co-op are not listed");
+            }
+            sayThatIsAll(count, name, home, session);
+        }
     }
 
     @Command(name = "tenants", description = "The monthly payments to an account.")
@@ -92,7 +107,11 @@ public final class ListCommands {
         try (Session session = online.open()) {
             long count = session.list(
                     sort, owner, name, (account, value) -> home.say(AccountName.of(account) + words.apply(value)));
-            home.say(String.format(Locale.ROOT, "That is all %,d of %s (proved at %s).", count, name, session.asOf()));
+            sayThatIsAll(count, name, home, session);
         }
+    }
+
+    private static void sayThatIsAll(long count, String name, Home home, Session session) {
+        home.say(String.format(Locale.ROOT, "That is all %,d of %s (proved at %s).", count, name, session.asOf()));
     }
 }

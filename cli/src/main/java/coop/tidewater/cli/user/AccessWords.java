@@ -126,7 +126,7 @@ public final class AccessWords {
 
     public static String of(Motion motion, Unit unit) {
         return switch (motion) {
-            case Motion.Withdraw _ -> "withdraw its votes";
+            case Motion.Withdraw(var only) -> only.isPresent() ? "withdraw one vote" : "withdraw its votes";
             case Motion.Pay(long recipient, long amount, String reference) ->
                 "pay " + unit.format(amount) + " to " + AccountName.of(recipient) + " for \""
                         + Words.harmless(reference) + "\"";

@@ -90,12 +90,14 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 accounts.apply(wanted.account())
                         .map(found -> ofDeparture(wanted, found))
                         .orElse(List.of());
-            case Operation.Join(long space) -> ofMember(signer, signer, space, Sorts.LISTINGS);
-            case Operation.Leave(long space) -> ofMember(signer, signer, space, Sorts.LISTINGS, Sorts.MODERATORS);
-            case Operation.Invite(long space, long guest) -> ofMember(signer, guest, space, Sorts.LISTINGS);
+            case Operation.Join(long space) -> ofMember(signer, signer, space, Sorts.LISTINGS, Sorts.INVITED);
+            case Operation.Leave(long space) ->
+                ofMember(signer, signer, space, Sorts.LISTINGS, Sorts.INVITED, Sorts.MODERATORS);
+            case Operation.Invite(long space, long guest) ->
+                ofMember(signer, guest, space, Sorts.LISTINGS, Sorts.INVITED);
             case Operation.SetRole set -> ofMember(signer, set.member(), set.space(), Sorts.MODERATORS);
             case Operation.Expel expel ->
-                ofMember(signer, expel.member(), expel.space(), Sorts.LISTINGS, Sorts.MODERATORS);
+                ofMember(signer, expel.member(), expel.space(), Sorts.LISTINGS, Sorts.INVITED, Sorts.MODERATORS);
             case Operation.SeatBoard seating ->
                 all(
                         PollTouches.of(signer, seating).stream(),

@@ -31,10 +31,11 @@ final class Ballot {
         if (needsNobodyElse(access, cast.voter(), motion)) {
             return access.carrying(motion);
         }
-        boolean replaces = !access.board().areOfficers() || motion instanceof Motion.Withdraw;
+        Predicate<Motion> isReplaced = motion instanceof Motion.Withdraw withdrawal
+                ? withdrawal::takesBack
+                : old -> !access.board().areOfficers() || old.equals(motion);
         var votes = new ArrayList<>(earlier);
-        votes.removeIf(vote ->
-                vote.voter() == cast.voter() && (replaces || vote.motion().equals(motion)));
+        votes.removeIf(vote -> vote.voter() == cast.voter() && isReplaced.test(vote.motion()));
         if (!(motion instanceof Motion.Withdraw)) {
             votes.add(cast);
         }

@@ -2,6 +2,7 @@ package coop.tidewater.protocol.access;
 
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.wire.Decoder;
@@ -12,7 +13,7 @@ import java.util.OptionalLong;
 
 /** What an account's keys and trustees can vote for. */
 public sealed interface Motion {
-    Motion WITHDRAW = new Withdraw();
+    Motion WITHDRAW = new Withdraw(Optional.empty());
     Motion HALT = new Halt();
     Motion LAPSE = new Lapse(OptionalLong.empty());
 
@@ -61,15 +62,30 @@ public sealed interface Motion {
             case 9 -> new OfClaim(ClaimChange.decode(in));
             case 10 -> new OfBylaws(Bylaws.decodeIfAny(in));
             case 11 -> new Lapse(OptionalLong.of(in.varint()));
+            case 20 -> new Withdraw(Optional.of(Hash.decode(in)));
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
 
-    /** Takes the voter's votes back. */
-    record Withdraw() implements Motion {
+    /**
+     * Takes the voter's votes back.
+     *
+     * @param only the hash of the one motion whose vote goes, for an officer who backs several
+     */
+    record Withdraw(Optional<Hash> only) implements Motion {
+        public static Withdraw of(Motion motion) {
+            var out = new Encoder();
+            motion.encode(out);
+            return new Withdraw(Optional.of(Hash.of(out)));
+        }
+
+        public boolean takesBack(Motion motion) {
+            return only.isEmpty() || equals(of(motion));
+        }
+
         @Override
         public void encode(Encoder out) {
-            out.octet(0);
+            only.ifPresentOrElse(hash -> hash.encode(out.octet(20)), () -> out.octet(0));
         }
     }
 

@@ -54,6 +54,12 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
             return new Result(verdict, access);
         }
         int place = voter.getAsInt();
+        // Its motion may have been carried meanwhile, and the voter must not think it stopped.
+        if (motion instanceof Motion.Withdraw one
+                && one.only().isPresent()
+                && access.motionsOf(place).stream().noneMatch(one::takesBack)) {
+            return new Result(Verdict.UNFIT_CHANGE, access);
+        }
         Optional<PublicKey> laterKey = Optional.of(key)
                 .filter(_ -> access.isTrustee(place)
                         ? !access.trustee(place).key().equals(key)

@@ -107,6 +107,9 @@ public final class Sorts {
     /** Its bans, and the invitations that their guests' accounts do not show. */
     public static final Sort<Long, Listing> LISTINGS = byNumber(18, Owner.Kind.SPACE, Listing::decode, Listing::encode);
 
+    /** The other invitations: those that are a role in the guest's account, which the space's moderators may not read. */
+    public static final Sort<Long, Boolean> INVITED = new Sort<>(20, Owner.Kind.SPACE, Format.NUMBER, Format.NOTHING);
+
     /** One entry in a space by invitation. Without it, the tree's hash would confirm a guess at the members. */
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
@@ -171,6 +174,7 @@ public final class Sorts {
             MEMBERS,
             MODERATORS,
             LISTINGS,
+            INVITED,
             SALT,
             POLL_COUNT,
             ROLLS,

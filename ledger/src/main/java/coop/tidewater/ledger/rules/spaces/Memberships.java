@@ -19,6 +19,8 @@ import java.util.function.ToIntFunction;
  * the one place where one changes, so both agree with the space's counts and with what is charged.
  */
 public final class Memberships {
+    private static final Optional<Role> INVITED = Optional.of(Role.INVITED);
+
     private final Records.Array<Account> accounts;
     private final Records.Array<Space> spaces;
     private final Trees trees;
@@ -73,6 +75,9 @@ public final class Memberships {
             });
         }
         Roles changed = new RoleChange(member, space, before, role, giver).write(inRecord, trees::of);
+        if (before.equals(INVITED) != role.equals(INVITED)) {
+            trees.of(Sorts.INVITED, space).set(member, Optional.of(true).filter(_ -> role.equals(INVITED)));
+        }
         accounts.change(member, account -> account.withRoles(changed));
         Space found = spaces.get(space).orElseThrow();
         spaces.set(space, found.withRoleChange(before, role));

@@ -91,6 +91,11 @@ public final class SpaceRules {
         if (asked.keepsBan() && isBanned(member, space)) {
             return Verdict.BANNED;
         }
+        if (!asked.bans()
+                && members.roleOf(member, space).isEmpty()
+                && members.listingOf(member, space).isEmpty()) {
+            return Verdict.NOT_IN_SPACE;
+        }
         return asked.bans()
                 ? list(moderator, space, new Listing(member, moderator.number(), true))
                 : changeRole(moderator, member, space, Optional.empty());

@@ -134,6 +134,7 @@ public final class Target {
                     case "coops/*/accounts" -> list(Sorts.ACCOUNTS, number(name));
                     case "spaces/*/members" -> list(Sorts.MEMBERS, number(name));
                     case "spaces/*/moderators" -> list(Sorts.MODERATORS, number(name));
+                    case "spaces/*/invited" -> list(Sorts.INVITED, number(name));
                     case "spaces/*/listings" -> list(Sorts.LISTINGS, number(name));
                     case "spaces/*/records" -> list(Sorts.RECORDS, number(name), firstKey());
                     case "accounts/*/tenants" -> list(Sorts.TENANTS, account(name));
