@@ -213,9 +213,7 @@ test("an admin sees who may still enter, and is told that a stranger was not in 
   await anns.unfold("Invitations, bans and roles");
   const listed = anns.page.getByRole("list", { name: "Bans and invitations" });
   await expect(listed).toContainText(`${ben.number} is invited`);
-  expect(await town.network.commons("list", "bans", String(space), "--as", ann.keyName)).toContain(
-    `${ben.number} is invited`,
-  );
+  expect(await town.network.commons("list", "bans", String(space))).toContain(`${ben.number} is invited`);
   await anns.look("invited");
 
   await anns.submit({ "Account to remove": cy.number }, "Remove");

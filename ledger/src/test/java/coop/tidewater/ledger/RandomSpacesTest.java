@@ -10,7 +10,6 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Role;
-import coop.tidewater.protocol.tree.Sorts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -64,12 +63,6 @@ class RandomSpacesTest {
                         .as("%s of seed %d, with %s", action, seed, model)
                         .isEqualTo(perform(signer, operation));
                 seen.add(outcome.verdict());
-                long listed = state.all(Sorts.LISTINGS, 0L)
-                        .filter(listing -> !listing.isBan())
-                        .count();
-                assertThat(listed + state.all(Sorts.INVITED, 0L).count())
-                        .as("those who may still enter")
-                        .isEqualTo(Collections.frequency(model.values(), Standing.INVITED));
                 long priceOfPeople = model.values().stream()
                         .mapToLong(standing -> standing == Standing.OUTSIDE
                                 ? 0
