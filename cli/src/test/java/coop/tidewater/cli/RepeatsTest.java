@@ -234,6 +234,7 @@ class RepeatsTest {
         network.succeeds("space create Garden --as bob");
         network.succeeds("space join 1 --as alice");
         network.succeeds("space role 1 alice moderator --as bob");
+        List.of("carol", "steward", "4-86").forEach(guest -> network.succeeds("space invite 1 " + guest + " --as bob"));
         losingItsAnswer("space remove 1 carol --as alice");
         losingItsAnswer("space remove 1 steward --as alice");
         losingItsAnswer("space remove 1 4-86 --as alice");
