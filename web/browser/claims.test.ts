@@ -49,6 +49,7 @@ test("an invoice is paid in parts by two payers, never beyond its amount, and re
   await expect(anns.page.getByText("Nothing is left to pay.")).toBeVisible();
 
   await bakers.unfold("Your invoices that have ended");
+  await expect(listOf(bakers, "Owed to you")).toBeHidden();
   await openFirstOf(bakers, "Ended");
   await bakers.submit({ "How much you refund": "10" }, "Refund it");
   await agree(bakers);
