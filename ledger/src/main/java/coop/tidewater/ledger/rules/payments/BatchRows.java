@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Which rows of one batch can be paid, and why the others cannot. Nothing changes until they are {@linkplain #save saved}. */
 final class BatchRows {
     private final Records.Array<Account> accounts;
-    private final Plans plans;
+    private final Settlements settlements;
     private final long payer;
     private final String run;
     private final PaymentsByName byName;
@@ -27,14 +27,14 @@ final class BatchRows {
     private final List<Operation.Transfer> payable = new ArrayList<>();
     private final Map<Integer, Verdict> skipped = new HashMap<>();
 
-    BatchRows(Records records, Plans plans, long payer, Operation.PayBatch batch) {
+    BatchRows(Records records, Settlements settlements, long payer, Operation.PayBatch batch) {
         this.accounts = records.accounts();
-        this.plans = plans;
+        this.settlements = settlements;
         this.payer = payer;
         this.run = batch.run().name();
-        this.byName = plans.byName(payer);
+        this.byName = settlements.byName(payer);
         this.isSearched = PaymentName.isChecked(run);
-        this.hasCollectedAnUnknownRent = plans.lost().hasCollectedAnUnknownRent(payer);
+        this.hasCollectedAnUnknownRent = settlements.lost().hasCollectedAnUnknownRent(payer);
         for (int place = 0; place < batch.payments(); place++) {
             Operation.Transfer row = batch.rows().get(place);
             Verdict verdict = judge(row);
@@ -59,18 +59,19 @@ final class BatchRows {
         if (isNamed && hasPaidARequestLike(termsOf(row))) {
             return Verdict.ALREADY_PAID;
         }
-        boolean isInDoubt =
-                hasCollectedAnUnknownRent || (isNamed && plans.lost().mayHaveDroppedARequestLike(payer, termsOf(row)));
+        boolean isInDoubt = hasCollectedAnUnknownRent
+                || (isNamed && settlements.lost().mayHaveDroppedARequestLike(payer, termsOf(row)));
         return isInDoubt && !isSearched ? Verdict.CANNOT_TELL : Verdict.DONE;
     }
 
     /** Another row does not count, since next month's wage may have the same terms. */
     private boolean hasPaidARequestLike(Debt.Request terms) {
-        return plans.requests()
+        return settlements
+                        .requests()
                         .termsOf(payer, terms)
                         .filter(paid -> !paid.byRow())
                         .isPresent()
-                || plans.debts().of(payer).hasPaidALinkLike(terms);
+                || settlements.debts().of(payer).hasPaidALinkLike(terms);
     }
 
     List<Operation.Transfer> payable() {
@@ -83,11 +84,11 @@ final class BatchRows {
 
     /** The room that their records need. */
     long bytes() {
-        return plans.requests().bytesFor(payer, named()) + byName.bytes();
+        return settlements.requests().bytesFor(payer, named()) + byName.bytes();
     }
 
     void save() {
-        named().forEach(terms -> plans.requests().noteTerms(payer, terms, true));
+        named().forEach(terms -> settlements.requests().noteTerms(payer, terms, true));
         byName.save();
     }
 
@@ -97,6 +98,9 @@ final class BatchRows {
 
     private Debt.Request termsOf(Operation.Transfer row) {
         return new Debt.Request(
-                row.recipient(), row.reference(), row.amount(), plans.debts().timeMillis() / 1000);
+                row.recipient(),
+                row.reference(),
+                row.amount(),
+                settlements.debts().timeMillis() / 1000);
     }
 }

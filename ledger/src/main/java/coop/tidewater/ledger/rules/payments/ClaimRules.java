@@ -30,17 +30,17 @@ public final class ClaimRules {
     private final long timeMillis;
 
     /** What a change would come to. Officers vote only on one that could be made, and is not made already. */
-    private record Effect(Verdict verdict, Runnable writing, boolean isMade) {
-        Effect(Verdict verdict, Runnable writing) {
+    private record Plan(Verdict verdict, Runnable writing, boolean isMade) {
+        Plan(Verdict verdict, Runnable writing) {
             this(verdict, writing, false);
         }
 
-        Effect madeIf(boolean holds) {
-            return new Effect(verdict, writing, holds);
+        Plan madeIf(boolean holds) {
+            return new Plan(verdict, writing, holds);
         }
 
-        static Effect refused(Verdict verdict) {
-            return new Effect(verdict, () -> {});
+        static Plan refused(Verdict verdict) {
+            return new Plan(verdict, () -> {});
         }
     }
 
@@ -68,7 +68,7 @@ public final class ClaimRules {
         if (account.frozen() || access.isLocked()) {
             return Verdict.PAYER_LOCKED;
         }
-        Effect plan = plan(number, change, signer.actionId());
+        Plan plan = plan(number, change, signer.actionId());
         Verdict verdict = plan.verdict == Verdict.DONE
                         && access.board().areOfficers()
                         && change.deed().concedes()
@@ -81,7 +81,7 @@ public final class ClaimRules {
     }
 
     /** A vote after the quorum would keep one of the officer's places for ever. */
-    private Verdict approve(ActingAccount officer, long treasury, Motion motion, Effect plan) {
+    private Verdict approve(ActingAccount officer, long treasury, Motion motion, Plan plan) {
         if (plan.isMade) {
             return accessRules.voterOf(officer).vote(treasury, motion).verdict() == Verdict.NO_VOTE
                     ? Verdict.NO_VOTE
@@ -90,7 +90,7 @@ public final class ClaimRules {
         return accessRules.approve(officer, treasury, motion);
     }
 
-    private Effect plan(long own, ClaimChange change, Hash actionId) {
+    private Plan plan(long own, ClaimChange change, Hash actionId) {
         return switch (change.deed()) {
             case BILL -> bill(own, change, ClaimCode.secretOf(actionId));
             case ACCEPT -> answer(own, change, Claim.Consent.ACCEPTED);
@@ -100,24 +100,24 @@ public final class ClaimRules {
         };
     }
 
-    private Effect bill(long creditor, ClaimChange bill, int secret) {
+    private Plan bill(long creditor, ClaimChange bill, int secret) {
         if (bill.party() == creditor) {
-            return Effect.refused(Verdict.UNFIT_CHANGE);
+            return Plan.refused(Verdict.UNFIT_CHANGE);
         }
         if ((bill.party() != ClaimKey.ANYBODY && isClosed(bill.party())) || isClosed(creditor)) {
-            return Effect.refused(Verdict.ACCOUNT_CLOSED);
+            return Plan.refused(Verdict.ACCOUNT_CLOSED);
         }
         if (isNameTaken(creditor, bill.key())) {
-            return Effect.refused(Verdict.CLAIM_EXISTS);
+            return Plan.refused(Verdict.CLAIM_EXISTS);
         }
         if (bill.party() != ClaimKey.ANYBODY && claims.countOffers(creditor, bill.party(), MAX_OFFERS) == MAX_OFFERS) {
-            return Effect.refused(Verdict.TOO_MANY_CLAIMS);
+            return Plan.refused(Verdict.TOO_MANY_CLAIMS);
         }
         long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
         var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
         return claims.hasRoom(creditor, Prices.of(invoice))
-                ? new Effect(Verdict.DONE, () -> claims.put(creditor, bill.key(), invoice))
-                : Effect.refused(Verdict.OVER_BUDGET);
+                ? new Plan(Verdict.DONE, () -> claims.put(creditor, bill.key(), invoice))
+                : Plan.refused(Verdict.OVER_BUDGET);
     }
 
     /** An older version may have dropped an invoice and kept its refund. */
@@ -135,7 +135,7 @@ public final class ClaimRules {
     }
 
     /** What is accepted stays owed. */
-    private Effect answer(long debtor, ClaimChange answer, Claim.Consent consent) {
+    private Plan answer(long debtor, ClaimChange answer, Claim.Consent consent) {
         ClaimKey key = answer.key().withParty(debtor);
         return claims.find(answer.party(), key)
                 .filter(invoice -> invoice.amount() == answer.amount())
@@ -143,30 +143,30 @@ public final class ClaimRules {
                         && (invoice.consent() == Claim.Consent.OFFERED || invoice.consent() == consent))
                 .map(invoice -> putting(answer.party(), key, invoice.withConsent(consent))
                         .madeIf(invoice.consent() == consent))
-                .orElseGet(() -> Effect.refused(Verdict.NO_SUCH_CLAIM));
+                .orElseGet(() -> Plan.refused(Verdict.NO_SUCH_CLAIM));
     }
 
-    private Effect forgive(long creditor, ClaimChange change) {
+    private Plan forgive(long creditor, ClaimChange change) {
         ClaimKey key = change.key();
         if (key.party() == creditor) {
-            return Effect.refused(Verdict.UNFIT_CHANGE);
+            return Plan.refused(Verdict.UNFIT_CHANGE);
         }
         Claim claim = (key.isOfRent() ? monthOf(creditor, change) : claims.find(creditor, key))
                 .filter(Claim::isOpen)
                 .orElse(null);
         if (claim == null) {
-            return Effect.refused(Verdict.NO_SUCH_CLAIM);
+            return Plan.refused(Verdict.NO_SUCH_CLAIM);
         }
         long inAll = change.amount();
         if (inAll > claim.amount() - claim.paid() || inAll < claim.forgiven()) {
-            return Effect.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
+            return Plan.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
         }
         if (key.isOfRent() && isUnconfirmed(creditor, change)) {
-            return Effect.refused(Verdict.MANDATE_HELD);
+            return Plan.refused(Verdict.MANDATE_HELD);
         }
         return debts.hasRoomFor(creditor, key, claim.withForgiven(inAll))
                 ? putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven())
-                : Effect.refused(Verdict.OVER_BUDGET);
+                : Plan.refused(Verdict.OVER_BUDGET);
     }
 
     /** One that has not begun is a debt only once a part of it is paid. */
@@ -187,21 +187,21 @@ public final class ClaimRules {
     }
 
     /** An invoice has one refund, which can be raised. */
-    private Effect refund(long seller, ClaimChange refund) {
+    private Plan refund(long seller, ClaimChange refund) {
         ClaimKey invoiceKey = refund.key().withSlot(ClaimKey.INVOICE);
         Claim invoice = claims.find(seller, invoiceKey).orElse(null);
         if (invoice == null || refund.amount() > invoice.paid()) {
-            return Effect.refused(invoice == null ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
+            return Plan.refused(invoice == null ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
         }
         ClaimKey key = refund.key().withParty(seller);
         Optional<Claim> recorded = claims.find(refund.party(), key);
         boolean isInDoubt = lost.mayHaveRefunded(seller, invoiceKey, invoice, recorded);
         if (isInDoubt && refund.deed() != ClaimChange.Deed.REFUND_AS_SEARCHED) {
-            return Effect.refused(Verdict.CANNOT_TELL);
+            return Plan.refused(Verdict.CANNOT_TELL);
         }
         Optional<Claim> before = recorded.filter(_ -> !isInDoubt);
         if (before.filter(earlier -> earlier.amount() >= refund.amount()).isPresent()) {
-            return Effect.refused(Verdict.CLAIM_EXISTS);
+            return Plan.refused(Verdict.CLAIM_EXISTS);
         }
         var owed = new Claim(
                 invoice.name(),
@@ -212,15 +212,15 @@ public final class ClaimRules {
                 Claim.dayAt(timeMillis),
                 0);
         if (!claims.hasRoom(seller, Prices.of(owed))) {
-            return Effect.refused(Verdict.OVER_BUDGET);
+            return Plan.refused(Verdict.OVER_BUDGET);
         }
-        return new Effect(Verdict.DONE, () -> {
+        return new Plan(Verdict.DONE, () -> {
             lost.endDoubtAboutRefundOf(seller, invoiceKey);
             debts.put(refund.party(), key, owed);
         });
     }
 
-    private Effect putting(long creditor, ClaimKey key, Claim claim) {
-        return new Effect(Verdict.DONE, () -> debts.put(creditor, key, claim));
+    private Plan putting(long creditor, ClaimKey key, Claim claim) {
+        return new Plan(Verdict.DONE, () -> debts.put(creditor, key, claim));
     }
 }

@@ -12,55 +12,60 @@ import java.util.OptionalLong;
  * Gives operations 35 and 60 their meaning in the book. They name no month and no part, and their signers date a repeat anew, so they are
  * paid once for their terms. They get only verdicts that the programs which sign them know.
  */
-record OlderForms(Plans plans) {
-    Plan of(long payer, Operation.PayRequest asked) {
+record OlderForms(Settlements settlements) {
+    Settlement of(long payer, Operation.PayRequest asked) {
         ClaimCode code = ClaimCode.in(asked.madeSecond()).orElse(null);
         if (code == null) {
             boolean isSearched = asked.isSearched();
-            return plans.ofTerms(
-                    payer, asked.request(), isSearched, () -> plans.ofTransfer(payer, asked.transfer(), isSearched));
+            return settlements.ofTerms(
+                    payer,
+                    asked.request(),
+                    isSearched,
+                    () -> settlements.ofTransfer(payer, asked.transfer(), isSearched));
         }
         if (code.equals(new ClaimCode(payer, 0))) {
-            return plans.ofName(payer, asked.transfer());
+            return settlements.ofName(payer, asked.transfer());
         }
         if (asked.reference().isEmpty() || code.debtor() >= Integer.MAX_VALUE) {
-            return Plan.refused(Verdict.NO_SUCH_CLAIM);
+            return Settlement.refused(Verdict.NO_SUCH_CLAIM);
         }
         var invoice = new Debt.Invoice(asked.recipient(), asked.reference(), code.debtor(), code.secret());
-        return plans.ofClaim(payer, invoice, OptionalLong.empty(), asked.amount());
+        return settlements.ofClaim(payer, invoice, OptionalLong.empty(), asked.amount());
     }
 
-    Plan of(Operation.PayFrom asked) {
+    Settlement of(Operation.PayFrom asked) {
         long treasury = asked.treasury();
         Operation.PayRequest signed = asked.invoice();
         // Officers agree on no code, so only the treasury's own debts can be told from what they agree on.
         Optional<ClaimCode> code = ClaimCode.in(signed.madeSecond());
         if (code.filter(given -> given.debtor() != treasury).isPresent()) {
-            return Plan.refused(Verdict.NO_SUCH_CLAIM);
+            return Settlement.refused(Verdict.NO_SUCH_CLAIM);
         }
         boolean isForAClaim = code.isPresent() || asked.left() > 0;
         Operation.Transfer meant = asMeant(treasury, signed.transfer(), isForAClaim);
         long made = isForAClaim
-                ? plans.debts().timeMillis() / 1000
+                ? settlements.debts().timeMillis() / 1000
                 : signed.request().madeSecond();
         var request = new Debt.Request(meant.recipient(), meant.reference(), meant.amount(), made);
         if (asked.left() > 0) {
             // Paying changes what is left, and that stops a repeat.
-            return plans.byName(treasury).owedUnder(meant) == asked.left()
-                    ? plans.requests().withTerms(treasury, request, plans.ofName(treasury, meant))
-                    : Plan.refused(Verdict.NO_SUCH_CLAIM);
+            return settlements.byName(treasury).owedUnder(meant) == asked.left()
+                    ? settlements.requests().withTerms(treasury, request, settlements.ofName(treasury, meant))
+                    : Settlement.refused(Verdict.NO_SUCH_CLAIM);
         }
         boolean isChecked = PaymentName.isChecked(signed.reference());
         if (isChecked
                 && !meant.equals(signed.transfer())
-                && plans.debts().of(treasury).hasPaidTermsOf(request.withName(signed.reference()))) {
-            return Plan.refused(Verdict.ALREADY_PAID);
+                && settlements.debts().of(treasury).hasPaidTermsOf(request.withName(signed.reference()))) {
+            return Settlement.refused(Verdict.ALREADY_PAID);
         }
-        return plans.ofTerms(
+        return settlements.ofTerms(
                 treasury,
                 request,
                 isChecked,
-                () -> isForAClaim ? plans.ofName(treasury, meant) : plans.ofTransfer(treasury, meant, isChecked));
+                () -> isForAClaim
+                        ? settlements.ofName(treasury, meant)
+                        : settlements.ofTransfer(treasury, meant, isChecked));
     }
 
     /** "No. 7 (checked)" was how a treasury said of "No. 7" that it had searched its statement, unless a claim has that very name. */
@@ -76,6 +81,6 @@ record OlderForms(Plans plans) {
     }
 
     private boolean namesAClaim(long payer, Operation.Transfer payment) {
-        return plans.byName(payer).pay(payment) != Verdict.NO_SUCH_CLAIM;
+        return settlements.byName(payer).pay(payment) != Verdict.NO_SUCH_CLAIM;
     }
 }

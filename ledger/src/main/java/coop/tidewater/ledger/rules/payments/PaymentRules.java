@@ -19,22 +19,22 @@ import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Moves credits: with the payer's consent, within its funds, and as the payment's {@link Plan} says. */
+/** Moves credits: with the payer's consent, within its funds, and as the payment's {@link Settlement} says. */
 public final class PaymentRules {
     private final Records.Array<Account> accounts;
     private final Records records;
-    private final Plans plans;
+    private final Settlements settlements;
     private final OlderForms olderForms;
     private final DebtBook debts;
     private final AccessRules accessRules;
     private final long timeMillis;
 
-    public PaymentRules(Records records, Plans plans) {
+    public PaymentRules(Records records, Settlements settlements) {
         this.records = records;
         this.accounts = records.accounts();
-        this.plans = plans;
-        this.olderForms = new OlderForms(plans);
-        this.debts = plans.debts();
+        this.settlements = settlements;
+        this.olderForms = new OlderForms(settlements);
+        this.debts = settlements.debts();
         this.accessRules = debts.accessRules();
         this.timeMillis = debts.timeMillis();
     }
@@ -46,23 +46,23 @@ public final class PaymentRules {
                                 && !debts.claims().mayHaveAny(transfer.recipient())))) {
             return move(payer.number(), transfer.recipient(), transfer.amount(), false);
         }
-        return byMember(payer, transfer, () -> plans.ofTransfer(payer.number(), transfer, false))
+        return byMember(payer, transfer, () -> settlements.ofTransfer(payer.number(), transfer, false))
                 .verdict();
     }
 
     Verdict transfer(ActingAccount payer, SealedTransfer sealed) {
-        if (plans.lost().hasCollectedAnUnknownRent(payer.number())) {
+        if (settlements.lost().hasCollectedAnUnknownRent(payer.number())) {
             return Verdict.CANNOT_TELL;
         }
-        return plans.byName(payer.number()).mayHaveNameBesides(sealed)
+        return settlements.byName(payer.number()).mayHaveNameBesides(sealed)
                 ? Verdict.UNSEEN_NAME
                 : transfer(payer, sealed.with(""));
     }
 
     public Outcome payDebt(ActingAccount signer, Operation.PayDebt asked) {
         return asked.payer() == signer.number()
-                ? byMember(signer, asked, () -> plans.of(asked))
-                : byTreasury(signer, asked, asked.motion(), () -> plans.of(asked));
+                ? byMember(signer, asked, () -> settlements.of(asked))
+                : byTreasury(signer, asked, asked.motion(), () -> settlements.of(asked));
     }
 
     public Outcome payRequest(ActingAccount payer, Operation.PayRequest asked) {
@@ -74,14 +74,14 @@ public final class PaymentRules {
     }
 
     /** A treasury's own key pays nothing but approved runs. */
-    private Outcome byMember(ActingAccount payer, Operation asked, Supplier<Plan> plan) {
+    private Outcome byMember(ActingAccount payer, Operation asked, Supplier<Settlement> settlement) {
         if (debts.accessOf(payer.number()).board().areOfficers()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
-        return carryOut(asked.credit(payer.number()).orElseThrow(), plan.get());
+        return carryOut(asked.credit(payer.number()).orElseThrow(), settlement.get());
     }
 
-    private Outcome byTreasury(ActingAccount signer, Operation asked, Motion motion, Supplier<Plan> planned) {
+    private Outcome byTreasury(ActingAccount signer, Operation asked, Motion motion, Supplier<Settlement> asPlanned) {
         Operation.Credit credit = asked.credit(signer.number()).orElseThrow();
         Optional<Account> treasury = accounts.get(credit.payer());
         if (treasury.isEmpty() || accounts.get(credit.recipient()).isEmpty()) {
@@ -96,13 +96,13 @@ public final class PaymentRules {
         if (treasury.get().frozen() || access.isLocked()) {
             return Outcome.of(Verdict.PAYER_LOCKED);
         }
-        Plan plan = planned.get();
-        if (!plan.isRefused() && access.hasVoteFor(access.asMoved(motion))) {
+        Settlement settlement = asPlanned.get();
+        if (!settlement.isRefused() && access.hasVoteFor(access.asMoved(motion))) {
             Verdict verdict = accessRules.store(credit.payer(), access);
             return Outcome.of(verdict == Verdict.DONE ? Verdict.APPROVED : verdict);
         }
-        // The access does not grow. It is stored before the plan's effect, which may change it further.
-        return carryOut(credit, plan.after(() -> accessRules.storePrepaid(credit.payer(), access)));
+        // The access does not grow. It is stored before the settlement's effect, which may change it further.
+        return carryOut(credit, settlement.after(() -> accessRules.storePrepaid(credit.payer(), access)));
     }
 
     /** The treasury's access once the signer has drawn on an allowance, or else voted. */
@@ -138,8 +138,8 @@ public final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
-        var rows = new BatchRows(records, plans, number, batch);
-        Verdict verdict = plans.runs().pay(payer, batch, rows.payable(), rows.bytes());
+        var rows = new BatchRows(records, settlements, number, batch);
+        Verdict verdict = settlements.runs().pay(payer, batch, rows.payable(), rows.bytes());
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);
         }
@@ -188,7 +188,8 @@ public final class PaymentRules {
         if (signer == rent.recipient()) {
             debts.claims().acceptTenant(signer, payer);
         }
-        Verdict verdict = carryOut(wanted.credit(signer).orElseThrow(), plans.ofPart(payer, debt, owed, owed.left()))
+        Verdict verdict = carryOut(
+                        wanted.credit(signer).orElseThrow(), settlements.ofPart(payer, debt, owed, owed.left()))
                 .verdict();
         if (verdict == Verdict.INSUFFICIENT_FUNDS && signer != payer) {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
@@ -199,13 +200,13 @@ public final class PaymentRules {
         return verdict;
     }
 
-    private Outcome carryOut(Operation.Credit credit, Plan plan) {
-        if (plan.isRefused()) {
-            return plan.outcome();
+    private Outcome carryOut(Operation.Credit credit, Settlement settlement) {
+        if (settlement.isRefused()) {
+            return settlement.outcome();
         }
-        Verdict verdict = move(credit.payer(), credit.recipient(), credit.amount(), plan.isOwed());
+        Verdict verdict = move(credit.payer(), credit.recipient(), credit.amount(), settlement.isOwed());
         if (verdict == Verdict.DONE) {
-            plan.effect().run();
+            settlement.effect().run();
         }
         return Outcome.of(verdict);
     }

@@ -24,7 +24,7 @@ public record RequestBook(Records records, Trees trees, Meter meter, long timeMi
     static final long MAX_POSTDATING_SECONDS = 3_600;
 
     /** That payment, with the record of its link. Marks are hashes, so the records that follow it are a fair sample to sweep. */
-    Plan withLink(long payer, Debt.Request request, Plan payment) {
+    Settlement withLink(long payer, Debt.Request request, Settlement payment) {
         Entries<PaidLink, Boolean> links = trees.of(Sorts.PAID_LINKS, payer);
         PaidLink link = PaidLink.of(request);
         List<PaidLink> lapsed = Stream.of(new PaidLink(link.mark(), 0), new PaidLink(link.mark() + 1, 0))
@@ -42,12 +42,12 @@ public record RequestBook(Records records, Trees trees, Meter meter, long timeMi
     }
 
     /** The same with the record of its terms. */
-    Plan withTerms(long payer, Debt.Request request, Plan payment) {
+    Settlement withTerms(long payer, Debt.Request request, Settlement payment) {
         return ifRoom(payer, bytesFor(payer, Stream.of(request)), payment).then(() -> noteTerms(payer, request, false));
     }
 
-    private Plan ifRoom(long payer, long bytes, Plan payment) {
-        return payment.isRefused() || hasRoom(payer, bytes) ? payment : Plan.refused(Verdict.OVER_BUDGET);
+    private Settlement ifRoom(long payer, long bytes, Settlement payment) {
+        return payment.isRefused() || hasRoom(payer, bytes) ? payment : Settlement.refused(Verdict.OVER_BUDGET);
     }
 
     boolean hasRoom(long payer, long bytes) {

@@ -13,17 +13,17 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Works out what each kind of payment would pay. It moves no credit, and asks nobody's consent: that is for the {@link PaymentRules}. */
-public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayRuns runs) {
+public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost, PayRuns runs) {
     PaymentsByName byName(long payer) {
         return new PaymentsByName(debts, lost, payer);
     }
 
     /** One that names its debt. */
-    Plan of(Operation.PayDebt asked) {
+    Settlement of(Operation.PayDebt asked) {
         return switch (asked.debt()) {
             case Debt.Claimed debt -> ofClaim(asked.payer(), debt, OptionalLong.of(asked.paid()), asked.amount());
             case Debt.Request request -> {
-                Supplier<Plan> payment = () -> ofTransfer(asked.payer(), request.transfer(), asked.searched());
+                Supplier<Settlement> payment = () -> ofTransfer(asked.payer(), request.transfer(), asked.searched());
                 yield debts.of(asked.payer()).isDated(request)
                         ? ofLink(asked.payer(), request, asked.searched(), payment)
                         : ofTerms(asked.payer(), request, asked.searched(), payment);
@@ -32,7 +32,7 @@ public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayR
     }
 
     /** @param paid what the payer takes to be paid so far, if it says */
-    Plan ofClaim(long payer, Debt.Claimed debt, OptionalLong paid, long amount) {
+    Settlement ofClaim(long payer, Debt.Claimed debt, OptionalLong paid, long amount) {
         Book book = debts.between(payer, debt.creditor());
         Claim claim = book.find(debt)
                 .filter(found -> found.consent() != Claim.Consent.DECLINED)
@@ -40,29 +40,29 @@ public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayR
         if (claim == null) {
             boolean hasRent = debt instanceof Debt.Month
                     && book.rentCalled(debt.name(), debt.creditor()).isPresent();
-            return Plan.refused(hasRent ? Verdict.NOT_DUE : Verdict.NO_SUCH_CLAIM);
+            return Settlement.refused(hasRent ? Verdict.NOT_DUE : Verdict.NO_SUCH_CLAIM);
         }
         if (!claim.isOpen()) {
-            return Plan.refused(Verdict.ALREADY_PAID);
+            return Settlement.refused(Verdict.ALREADY_PAID);
         }
         if (paid.orElse(claim.paid()) != claim.paid()) {
-            return Plan.refused(new Outcome(Verdict.PAID_MEANWHILE, OptionalLong.of(claim.paid())));
+            return Settlement.refused(new Outcome(Verdict.PAID_MEANWHILE, OptionalLong.of(claim.paid())));
         }
         if (amount > claim.left()) {
-            return Plan.refused(Verdict.BEYOND_CLAIM);
+            return Settlement.refused(Verdict.BEYOND_CLAIM);
         }
         return debt instanceof Debt.Month month && isTooFarAhead(book, month)
-                ? Plan.refused(Verdict.NOT_DUE)
+                ? Settlement.refused(Verdict.NOT_DUE)
                 : ofPart(payer, debt, claim, amount);
     }
 
     /** For a debt of which so much can be paid. */
-    Plan ofPart(long payer, Debt.Claimed debt, Claim claim, long amount) {
+    Settlement ofPart(long payer, Debt.Claimed debt, Claim claim, long amount) {
         ClaimKey key = debt.keyFor(payer);
         Claim after = claim.withPayment(amount);
         return debts.hasRoomFor(debt.creditor(), key, after)
-                ? Plan.owed(() -> debts.put(debt.creditor(), key, after))
-                : Plan.refused(Verdict.OVER_BUDGET);
+                ? Settlement.owed(() -> debts.put(debt.creditor(), key, after))
+                : Settlement.refused(Verdict.OVER_BUDGET);
     }
 
     /** Months that have not begun are paid in their order, so that none is written down as owed before its time. */
@@ -73,41 +73,41 @@ public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayR
     }
 
     /** One that gives only a reference. If that is no debt's name, it is an ordinary payment. */
-    Plan ofTransfer(long payer, Operation.Transfer transfer, boolean isSearched) {
-        Plan plan = ofName(payer, transfer);
-        if (plan.outcome().verdict() != Verdict.NO_SUCH_CLAIM) {
-            return plan;
+    Settlement ofTransfer(long payer, Operation.Transfer transfer, boolean isSearched) {
+        Settlement settlement = ofName(payer, transfer);
+        if (settlement.outcome().verdict() != Verdict.NO_SUCH_CLAIM) {
+            return settlement;
         }
         boolean isInDoubt = !isSearched
                 && !transfer.reference().isEmpty()
                 && lost.hasCollectedAnUnknownRent(payer)
                 && !PaymentName.isChecked(transfer.reference());
-        return isInDoubt ? Plan.refused(Verdict.CANNOT_TELL) : Plan.ORDINARY;
+        return isInDoubt ? Settlement.refused(Verdict.CANNOT_TELL) : Settlement.ORDINARY;
     }
 
     /** The same for one that pays a debt or nothing. */
-    Plan ofName(long payer, Operation.Transfer transfer) {
+    Settlement ofName(long payer, Operation.Transfer transfer) {
         PaymentsByName payments = byName(payer);
         Verdict verdict = payments.pay(transfer);
         if (verdict != Verdict.DONE) {
-            return Plan.refused(verdict);
+            return Settlement.refused(verdict);
         }
         return requests.hasRoom(payer, payments.bytes())
-                ? Plan.owed(payments::save)
-                : Plan.refused(Verdict.OVER_BUDGET);
+                ? Settlement.owed(payments::save)
+                : Settlement.refused(Verdict.OVER_BUDGET);
     }
 
     /** That payment, made once for a dated request. */
-    private Plan ofLink(long payer, Debt.Request request, boolean isSearched, Supplier<Plan> payment) {
+    private Settlement ofLink(long payer, Debt.Request request, boolean isSearched, Supplier<Settlement> payment) {
         if (!debts.of(payer).find(request).orElseThrow().isOpen()) {
             return ofRepeat(payer, request);
         }
         Verdict verdict = checkUnpaid(payer, request, true, isSearched);
-        return verdict == Verdict.DONE ? requests.withLink(payer, request, payment.get()) : Plan.refused(verdict);
+        return verdict == Verdict.DONE ? requests.withLink(payer, request, payment.get()) : Settlement.refused(verdict);
     }
 
     /** That payment, made once for the request's creditor, amount and name, whatever its date. */
-    Plan ofTerms(long payer, Debt.Request request, boolean isSearched, Supplier<Plan> payment) {
+    Settlement ofTerms(long payer, Debt.Request request, boolean isSearched, Supplier<Settlement> payment) {
         if (debts.of(payer).hasPaidTermsOf(request)) {
             return ofRepeat(payer, request);
         }
@@ -115,14 +115,16 @@ public record Plans(DebtBook debts, RequestBook requests, LostRecords lost, PayR
         Verdict verdict = runs.exists(payer, request.name())
                 ? Verdict.REQUEST_TOO_OLD
                 : checkUnpaid(payer, request, false, isSearched);
-        return verdict == Verdict.DONE ? requests.withTerms(payer, request, payment.get()) : Plan.refused(verdict);
+        return verdict == Verdict.DONE
+                ? requests.withTerms(payer, request, payment.get())
+                : Settlement.refused(verdict);
     }
 
     /** What was paid on the same terms may have been an earlier month or part, so what is owed now is not called paid. */
-    private Plan ofRepeat(long payer, Debt.Request request) {
+    private Settlement ofRepeat(long payer, Debt.Request request) {
         boolean mayBeAnother =
                 !requests.hasExactly(payer, request) && byName(payer).owedUnder(request.transfer()) > 0;
-        return Plan.refused(mayBeAnother ? Verdict.CLAIM_EXISTS : Verdict.ALREADY_PAID);
+        return Settlement.refused(mayBeAnother ? Verdict.CLAIM_EXISTS : Verdict.ALREADY_PAID);
     }
 
     /** For a request that has no record. */

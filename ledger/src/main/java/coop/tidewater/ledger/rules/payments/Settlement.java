@@ -9,32 +9,32 @@ import coop.tidewater.protocol.action.Verdict;
  * @param isOwed only then does a closed account take it
  * @param effect writes down what it has paid
  */
-record Plan(Outcome outcome, boolean isOwed, Runnable effect) {
+record Settlement(Outcome outcome, boolean isOwed, Runnable effect) {
     /** It has nothing to do with any debt. */
-    static final Plan ORDINARY = new Plan(Outcome.DONE, false, () -> {});
+    static final Settlement ORDINARY = new Settlement(Outcome.DONE, false, () -> {});
 
-    static Plan owed(Runnable effect) {
-        return new Plan(Outcome.DONE, true, effect);
+    static Settlement owed(Runnable effect) {
+        return new Settlement(Outcome.DONE, true, effect);
     }
 
-    static Plan refused(Verdict verdict) {
+    static Settlement refused(Verdict verdict) {
         return refused(Outcome.of(verdict));
     }
 
-    static Plan refused(Outcome outcome) {
-        return new Plan(outcome, false, () -> {});
+    static Settlement refused(Outcome outcome) {
+        return new Settlement(outcome, false, () -> {});
     }
 
     boolean isRefused() {
         return !outcome.succeeded();
     }
 
-    Plan after(Runnable first) {
-        return new Plan(outcome, isOwed, first).then(effect);
+    Settlement after(Runnable first) {
+        return new Settlement(outcome, isOwed, first).then(effect);
     }
 
-    Plan then(Runnable more) {
-        return new Plan(outcome, isOwed, () -> {
+    Settlement then(Runnable more) {
+        return new Settlement(outcome, isOwed, () -> {
             effect.run();
             more.run();
         });
