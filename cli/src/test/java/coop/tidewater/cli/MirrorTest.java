@@ -286,7 +286,10 @@ class MirrorTest {
         network.succeeds("claim pay bob No.7 --as alice");
         tables.await(arrears);
 
-        String link = network.succeeds("claim invoice anybody Raffle 9 --as bob").lines().toList().getLast();
+        String link = network.succeeds("claim invoice anybody Raffle 9 --as bob")
+                .lines()
+                .toList()
+                .getLast();
         String raffle = "select paid, outstanding from claims where name = 'Raffle'";
         tables.await(raffle, "0 9");
         network.succeeds("link pay " + link + " 4 --paid 0 --as carol");
@@ -365,7 +368,7 @@ class MirrorTest {
         network.stopFirst();
         network.succeeds("key new ghost");
         List.of(
-                        "pay bob 700 --as alice",
+                        "pay bob 700 --beside-debts --as alice",
                         "enrol ghost --as steward",
                         "space post 1 lost --as bob",
                         "claim invoice carol Lost 5 --as bob")

@@ -84,8 +84,10 @@ class NamedPaymentsTest {
         assertThat(onThePhone(first).output()).contains("paid already");
 
         String second = paying(request("Eggs", 12, -30), 12);
-        assertThat(network.succeeds("link show " + first.split(" ")[2] + " --for alice")).contains("has paid it already");
-        assertThat(network.succeeds("link show " + second.split(" ")[2] + " --for alice")).contains("has not paid it");
+        assertThat(network.succeeds("link show " + first.split(" ")[2] + " --for alice"))
+                .contains("has paid it already");
+        assertThat(network.succeeds("link show " + second.split(" ")[2] + " --for alice"))
+                .contains("has not paid it");
         String signedOnThePhone = signedOnThePhone(second);
         network.succeeds(second);
 

@@ -127,7 +127,8 @@ class Version3NetworksTest extends StoredNetworks {
 
         assertThat(refused("pay carol 20 --reference April --as erin")).contains("'Garage' --month 2027-04");
         for (String month : List.of("2027-03", "2027-04")) {
-            assertThat(refused("claim pay carol Garage --month " + month + " --as erin")).contains("must first be upgraded");
+            assertThat(refused("claim pay carol Garage --month " + month + " --as erin"))
+                    .contains("must first be upgraded");
         }
         once.forEach(this::commons);
         commons("link pay " + link + " 4 --from farm --as alice");

@@ -1,6 +1,5 @@
 package coop.tidewater.cli.member;
 
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.sheet.Sheet;
@@ -17,6 +16,7 @@ import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
@@ -212,10 +212,15 @@ public final class LinkCommands {
             ClaimCode.in(request.madeSecond()).ifPresent(code -> online.home().say(standingOf(request, code, session)));
             if (payer != null && request.debt().orElse(null) instanceof Debt.Request asked) {
                 long account = online.home().wallet().account(payer);
-                boolean isOpen = session.duesOf(account).find(asked).filter(Claim::isOpen).isPresent();
+                boolean isOpen = session.duesOf(account)
+                        .find(asked)
+                        .filter(Claim::isOpen)
+                        .isPresent();
                 online.home()
                         .say(AccountName.of(account)
-                                + (isOpen ? " has not paid it by a link. A transfer shows only on its statement." : " has paid it already."));
+                                + (isOpen
+                                        ? " has not paid it by a link. A transfer shows only on its statement."
+                                        : " has paid it already."));
             }
         }
     }

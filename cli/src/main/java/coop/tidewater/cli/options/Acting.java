@@ -24,7 +24,6 @@ import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.util.HexFormat;

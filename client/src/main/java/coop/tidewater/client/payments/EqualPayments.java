@@ -47,7 +47,8 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
                 : termsOf(earlier).isPresent() && !(leavesAMark(earlier) && leavesAMark(wish));
         // An officer may come to a payment months after the others.
         boolean isTreasury = present.value()
-                .filter(own -> own.accessAt(present.block().timeMillis()).board().areOfficers())
+                .filter(own ->
+                        own.accessAt(present.block().timeMillis()).board().areOfficers())
                 .isPresent();
         return linesSince(isTreasury ? 0 : Math.max(0, present.block().timeMillis() - RECENT.toMillis()))
                 .limit(RECENT_LINES)
