@@ -46,6 +46,11 @@ public final class PaymentRules {
                                 && !debts.claims().mayHaveAny(transfer.recipient())))) {
             return move(payer.number(), transfer.recipient(), transfer.amount(), false);
         }
+        if (transfer.reference().isEmpty()) {
+            return isTreasury(payer.number())
+                    ? Verdict.NO_MANDATE
+                    : move(payer.number(), transfer.recipient(), transfer.amount(), false);
+        }
         return byMember(payer, transfer, () -> settlements.ofTransfer(payer.number(), transfer, false))
                 .verdict();
     }
@@ -75,10 +80,14 @@ public final class PaymentRules {
 
     /** A treasury's own key pays nothing but approved runs. */
     private Outcome byMember(ActingAccount payer, Operation asked, Supplier<Settlement> settlement) {
-        if (debts.accessOf(payer.number()).board().areOfficers()) {
+        if (isTreasury(payer.number())) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
         return carryOut(asked.credit(payer.number()).orElseThrow(), settlement.get());
+    }
+
+    private boolean isTreasury(long account) {
+        return debts.accessOf(account).board().areOfficers();
     }
 
     private Outcome byTreasury(ActingAccount signer, Operation asked, Motion motion, Supplier<Settlement> asPlanned) {
