@@ -350,6 +350,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
+- [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [One approval, and all invitations](v4-one-approval-and-all-invitations.md) Three things that the page could not say, because the ledger could not

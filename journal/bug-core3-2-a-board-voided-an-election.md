@@ -15,3 +15,5 @@ No rule can mend that. Take the actions: an election is won under one roll, the 
 **The page** still went by the old rule, and offered no button to seat the later winners. That was found by reading, and is mended.
 
 **Test.** `MembersVotesTest.norVoidOneBySeatingAnEarlierVictory`, seen to fail. The tester's script and its control pass.
+
+Version 4 [mends that](v4-officers-and-their-voters.md).

@@ -7,3 +7,5 @@ Take the actions: a key casts a ballot, that key leaves the account, and the new
 So one of the two must lose. Counting a member's last word is the smaller wrong than counting a thief's.
 
 **Tests.** `MembersVotesTest.aRecoveredAccountReplacesTheThiefsBallot` holds the first history. `aVoterCannotChangeABallotByChangingKeys` is expected to fail.
+
+Version 4 [mends that](v4-officers-and-their-voters.md).

@@ -26,3 +26,5 @@ Refusing a handover while an election is open does not help. The puppets call th
 **A call needs its caller's memory (k-75),** 25 bytes for each voter. An account's own share covers a roll of about 450, and beyond that a steward can have used up the co-op's. Room that the bylaws paid for would go to the first caller, for 400 days, and an officer would be that caller. Nothing was built. `aStewardCannotUseUpTheMemoryThatACallNeeds` is expected to fail, with a vote standing in for the steward.
 
 **A moderator can hide an election (k-75),** if the officers have put their bylaws in a space that is joined by invitation. Refusing such bylaws was built, and passed `noElectionIsHeldWhereAModeratorCouldHideIt`. It was withdrawn, since every co-op would have to show its ballots to the whole federation, and `PollCommandsTest` holds a private election. Spaces are open by default. That test is expected to fail.
+
+Version 4 [mends](v4-officers-and-their-voters.md) the clique's roll and the hidden election.

@@ -6,7 +6,7 @@ import { ClaimChange } from "./claims.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
 import { NewKey } from "./new-key.ts";
 import { Commitment, ReferenceText } from "./opening.ts";
-import { Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
+import { BallotMark, Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
 import { Budget, Quota } from "./quotas.ts";
 import { Fee, RecordWrites } from "./records.ts";
 import { Row } from "./row.ts";
@@ -218,6 +218,7 @@ const WireOperation = union({
   clearPoll: [125, { space: varint, number: varint }],
   adoptBylaws: [126, { treasury: varint, bylaws: optional(Bylaws) }],
   writeRecords: [127, { space: varint, writes: RecordWrites, fee: optional(Fee), turn: optional(varint) }],
+  replaceBallot: [128, { space: varint, poll: varint, roll: varint, choices: Choices, replaces: BallotMark }],
   expel: [34, { space: varint, member: varint, bans: flag }],
 });
 type WireOperation = Decoded<typeof WireOperation>;
@@ -229,8 +230,14 @@ type Publish = Extract<WireOperation, { kind: "post" }> & { readonly seal?: Seal
 /** Without `bans` it lifts a ban. With `keepsBan`, which needs version 3, it is refused for somebody who is banned. */
 type Expel = Extract<WireOperation, { kind: "expel" }> & { readonly keepsBan?: boolean };
 const KEEPS_BAN = 1n << 40n;
+/** To replace a ballot, give its `mark`. That needs version 4. */
+type CastBallot = Extract<WireOperation, { kind: "castBallot" }> & { readonly replaces?: Uint8Array };
 export type Operation =
-  | Exclude<WireOperation, { kind: "collect" | "collectMonth" | "post" | "sealedPost" | "expel" }>
+  | Exclude<
+      WireOperation,
+      { kind: "collect" | "collectMonth" | "post" | "sealedPost" | "expel" | "castBallot" | "replaceBallot" }
+    >
+  | CastBallot
   | Collect
   | Publish
   | Expel;
@@ -240,11 +247,14 @@ const AnyOperation = mapped<WireOperation, Operation>(
   (wire) => {
     if (wire.kind === "expel" && !wire.bans && wire.member >= KEEPS_BAN)
       return { ...wire, member: wire.member - KEEPS_BAN, keepsBan: true };
+    if (wire.kind === "replaceBallot") return { ...wire, kind: "castBallot" };
     if (wire.kind === "sealedPost") return { ...wire, kind: "post" };
     return wire.kind === "collectMonth" ? { ...wire, kind: "collect" } : wire;
   },
   (value) => {
     if (value.kind === "expel" && !value.bans && value.keepsBan) return { ...value, member: value.member + KEEPS_BAN };
+    if (value.kind === "castBallot" && value.replaces)
+      return { ...value, kind: "replaceBallot", replaces: value.replaces };
     if (value.kind === "post" && value.seal) return { ...value, kind: "sealedPost", seal: value.seal };
     return value.kind === "collect" && value.month !== undefined
       ? { ...value, kind: "collectMonth", month: value.month }
@@ -399,6 +409,7 @@ const POLL_AND_RECORD_VERDICTS = [
   "version differs",
   "not the owner",
   "already expired",
+  "bylaws stand",
 ] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =

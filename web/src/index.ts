@@ -107,7 +107,16 @@ export {
   whySkipped,
 } from "./pay-run.ts";
 export { foldName, isSameName } from "./payment-name.ts";
-export { isWon, type Poll, PollQuestion, type Roll, type Slate } from "./polls.ts";
+export {
+  type Constitution,
+  isContested,
+  isVotedDown,
+  isWon,
+  type Poll,
+  PollQuestion,
+  type Roll,
+  type Slate,
+} from "./polls.ts";
 export { type Query, queries, type Reading } from "./queries.ts";
 export type { Paid } from "./receipt-book.ts";
 export {

@@ -20,6 +20,8 @@ export const ROLL_PART = 1_024;
 /** So many accounts share an entry of a roll. */
 export const ROLL_PAGE = 512n;
 const MAX_OPTIONS = 32;
+/** For so long a won election can be seated, or an amendment adopted. */
+export const SEATING_MILLIS = 14n * 86_400_000n;
 
 const ascend = (numbers: readonly bigint[]) => numbers.every((number, at) => number > (numbers[at - 1] ?? -1n));
 
@@ -65,6 +67,9 @@ export const Roll = record({
 });
 export type Roll = Decoded<typeof Roll>;
 
+/** Officers ask the roll that elects them for other bylaws, or for none. */
+const Amendment = record({ treasury: varint, bylaws: optional(Bylaws) });
+
 const StoredPoll = record({
   convener: varint,
   roll: varint,
@@ -76,17 +81,23 @@ const StoredPoll = record({
   ballots: varint,
   votes: list(varint, MAX_OPTIONS),
   isClearing: flag,
-  announced: trailing(varint),
+  additions: trailing(record({ announced: varint, turn: varint, amendment: optional(Amendment) })),
 });
 
 /**
  * `votes` are for each option, and final in any reading whose time is `closes` or later. It was `announced` to close at that time, and
- * each stall since has added to `closes`, even after the close.
+ * each stall since has added to `closes`, even after the close. An election's `turn` is 0 if it was called before version 4.
  */
 export const Poll = mapped(
   StoredPoll,
-  (stored) => ({ ...stored, announced: stored.announced ?? stored.closes }),
-  (poll) => ({ ...poll, announced: poll.announced === poll.closes ? undefined : poll.announced }),
+  ({ additions, ...rest }) => ({
+    ...rest,
+    ...(additions ?? { announced: rest.closes, turn: 0n, amendment: undefined }),
+  }),
+  ({ announced, turn, amendment, ...rest }) => ({
+    ...rest,
+    additions: announced !== rest.closes || turn > 0n || amendment ? { announced, turn, amendment } : undefined,
+  }),
 );
 export type Poll = Decoded<typeof Poll>;
 
@@ -96,18 +107,55 @@ export const pollPutOff = (poll: Poll, millis: bigint): Poll => ({ ...poll, clos
 export const isWon = ({ election, closes, quorum, ballots, votes: [inFavour = 0n] }: Poll, time: bigint) =>
   election !== undefined && time >= closes && ballots >= quorum && 2n * inFavour > ballots;
 
-export const Constitution = record({ bylaws: optional(Bylaws), term: varint, busyUntil: varint, notBefore: varint });
+/** An amendment passes unless more vote against it than for it. */
+export const isVotedDown = ({ amendment, closes, votes: [inFavour = 0n, against = 0n] }: Poll, time: bigint) =>
+  amendment !== undefined && time >= closes && against > inFavour;
+
+/**
+ * Elections up to the turn `settled` can no longer be seated. Unless its poll votes the `amendment` down, an officer can adopt it for 14
+ * days from `due`.
+ */
+const Agenda = record({
+  called: varint,
+  settled: varint,
+  amendment: optional(record({ poll: varint, bylaws: optional(Bylaws), closes: varint, due: varint })),
+});
+
+export const Constitution = record({
+  bylaws: optional(Bylaws),
+  term: varint,
+  busyUntil: varint,
+  notBefore: varint,
+  agenda: trailing(Agenda),
+});
 export type Constitution = Decoded<typeof Constitution>;
 
+/** Whether an election may yet be seated. The constitution does not know of one that is lost. */
+export const isContested = ({ busyUntil, agenda }: Constitution, time: bigint) =>
+  time < busyUntil && (!agenda?.called || agenda.settled < agenda.called);
+
+/** The election whose slate was last seated. */
+export const lastSeated = ({ term }: Constitution) =>
+  term >> 32n > 0n ? { space: (term >> 32n) - 1n, poll: BigInt.asUintN(32, term) } : undefined;
+
 /** Zero is no deadline. */
-export const constitutionPutOff = ({ busyUntil, notBefore, ...rest }: Constitution, millis: bigint): Constitution => ({
-  ...rest,
-  busyUntil: busyUntil && busyUntil + millis,
-  notBefore: notBefore && notBefore + millis,
-});
+export function constitutionPutOff(
+  { busyUntil, notBefore, agenda, ...rest }: Constitution,
+  millis: bigint,
+): Constitution {
+  const asked = agenda?.amendment;
+  const amendment = asked && { ...asked, closes: asked.closes + millis, due: asked.due + millis };
+  return {
+    ...rest,
+    busyUntil: busyUntil && busyUntil + millis,
+    notBefore: notBefore && notBefore + millis,
+    agenda: agenda && { ...agenda, amendment },
+  };
+}
 
 /** A poll and a voter; or a roll, and the first account of a page of it. */
 export const PollKey = record({ number: KeyNumber, account: KeyNumber });
 export type PollKey = Decoded<typeof PollKey>;
 
-export const BallotPaper = record({ choices: Choices, keyMark: fixed(8) });
+export const BallotMark = fixed(8);
+export const BallotPaper = record({ choices: Choices, mark: BallotMark });

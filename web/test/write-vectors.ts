@@ -124,6 +124,14 @@ async function actions() {
       closes: 1_800_000_000_000n,
     },
     { kind: "castBallot", space: 2n, poll: 5n, roll: 4n, choices: [0n, 2n] },
+    {
+      kind: "castBallot",
+      space: 2n,
+      poll: 5n,
+      roll: 4n,
+      choices: [1n],
+      replaces: Uint8Array.of(1, 2, 3, 4, 5, 6, 7, 8),
+    },
     { kind: "callElection", space: 2n, roll: 4n, slate: SLATE },
     { kind: "seatBoard", space: 2n, poll: 6n, slate: SLATE },
     { kind: "clearPoll", space: 2n, number: 5n },
@@ -180,6 +188,7 @@ async function actions() {
       vector(
         action.operation.kind +
           ("month" in action.operation ? " for a month" : "") +
+          ("replaces" in action.operation ? " in place of another" : "") +
           ("seal" in action.operation ? " with a seal" : ""),
         Action.encode(action),
         toHex(actionId(action)),

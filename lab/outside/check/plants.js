@@ -8,7 +8,7 @@ const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
 const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
 const UNSEEN_NAME = 106;
-const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT] = [83, 84, 85, 86, 87, 88, 89, 90, 91];
+const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT, BYLAWS_STAND] = [83, 84, 85, 86, 87, 88, 89, 90, 91, 95];
 const [NOT_IN_SPACE, NO_MANDATE, APPROVED, VERSION_DIFFERS, NOT_THE_OWNER, ALREADY_EXPIRED] = [8, 54, 70, 92, 93, 94];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
@@ -188,6 +188,7 @@ const plants = {
     'a ballot counts for no poll': (record) => record.overrule('castBallot', NO_SUCH_POLL),
     'a stranger votes': (record) => record.overrule('castBallot', NOT_ON_ROLL),
     'a member votes twice': (record) => record.overrule('castBallot', ALREADY_VOTED),
+    'officers dissolve a treasury that has bylaws': (record) => record.overrule('vote', BYLAWS_STAND),
     'a ballot counts after the close': (record) => record.overrule('castBallot', POLL_CLOSED),
     'a quorum is more than the roll': (record) => record.overrule('openPoll', UNFIT_POLL),
     'an election has no bylaws': (record) => record.overrule('callElection', NO_BYLAWS),

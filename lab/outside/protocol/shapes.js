@@ -67,9 +67,9 @@ const question = (r) => ({ text: r.text(), options: r.list(() => r.text()), most
 export const poll = (r) => ({
   convener: r.varint(), roll: r.varint(), voters: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint(),
   election: r.optional(() => ({ slate: slate(r), bylaws: bylaws(r), term: r.varint() })), ballots: r.varint(), votes: r.list(number), isClearing: r.flag(),
-  announced: r.isDone ? null : r.varint(),
+  ...(!r.isDone && { announced: r.varint(), turn: r.varint(), amendment: r.optional(() => ({ treasury: r.varint(), bylaws: r.optional(bylaws) })) }),
 });
-export const ballot = (r) => ({ choices: r.list(number), keyMark: r.hex(8) });
+export const ballot = (r) => ({ choices: r.list(number), mark: r.hex(8) });
 
 const fee = (r) => ({ recipient: r.varint(), amount: r.varint() });
 const content = (r) => ({ value: r.bytes().toString('hex'), expires: r.varint(), isShared: r.flag() });
@@ -152,6 +152,7 @@ const operation = (r) =>
     120: () => ({ kind: 'drawRoll', space: r.varint(), roll: r.optional(number), accounts: r.list(number), isLast: r.flag() }),
     121: () => ({ kind: 'openPoll', space: r.varint(), roll: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint() }),
     122: () => ({ kind: 'castBallot', space: r.varint(), poll: r.varint(), roll: r.varint(), choices: r.list(number) }),
+    128: () => ({ kind: 'castBallot', space: r.varint(), poll: r.varint(), roll: r.varint(), choices: r.list(number), replaces: r.hex(8) }),
     123: () => ({ kind: 'callElection', space: r.varint(), roll: r.varint(), slate: slate(r) }),
     124: () => ({ kind: 'seatBoard', space: r.varint(), poll: r.varint(), slate: slate(r) }),
     125: () => ({ kind: 'clearPoll', space: r.varint(), number: r.varint() }),

@@ -1,57 +1,142 @@
 /** Officers say who elects their successors, and those voters propose a board. */
-import { accountName, type Bylaws, Operation, queries, sorts, votersOf } from "../../src/index.ts";
+import {
+  accountName,
+  type Bylaws,
+  type Constitution,
+  entriesOf,
+  isContested,
+  isVotedDown,
+  isWon,
+  Operation,
+  queries,
+  sorts,
+  votersOf,
+} from "../../src/index.ts";
+import { lastSeated, SEATING_MILLIS } from "../../src/polls.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
-import { accountsIn, Field, type Fields, Folded, Loaded, wholeNumber } from "../parts.tsx";
+import { accountsIn, Field, type Fields, Folded, Loaded, useWatched, wholeNumber } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { bylawsWords, counted, refusal, slateWords, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 import { Streamed } from "./streamed.tsx";
 
-export async function reviewBylaws(session: Session, treasury: bigint, bylaws: Bylaws | undefined): Promise<Question> {
+const WATCH_MILLIS = 5_000;
+
+export function Voters({ session, space, roll }: { session: Session; space: bigint; roll: bigint }) {
   const { client, once } = session.connection;
-  const roll = bylaws && (await session.connection.read(queries.entry(sorts.rolls, bylaws.space, bylaws.roll))).value;
+  return (
+    <Streamed label="Voters" open={() => votersOf(client, space, roll, once)}>
+      {(account) => <Who session={session} account={account} />}
+    </Streamed>
+  );
+}
+
+/** @param isLetPass whether the voters have been asked already */
+export async function reviewBylaws(
+  session: Session,
+  treasury: bigint,
+  bylaws: Bylaws | undefined,
+  isLetPass = false,
+): Promise<Question> {
+  const { connection } = session;
+  const roll = bylaws && (await connection.read(queries.entry(sorts.rolls, bylaws.space, bylaws.roll))).value;
   if (bylaws && roll?.stage !== "fixed") throw new RangeError(refusal("no such roll"));
+  const present = (await connection.read(queries.entry(sorts.constitution, treasury, true))).value?.bylaws;
   return {
     title: `Shall ${accountName(treasury)} ${bylawsWords(bylaws)}?`,
-    says:
-      bylaws && roll
+    says: [
+      present &&
+        !isLetPass &&
+        connection.version >= 4n &&
+        "Once enough officers approve, the present voters are asked. It passes unless they vote it down.",
+      ...(bylaws && roll
         ? [
             <Warning key="few">
               If the others stay away, {counted(bylaws.quorum / 2n + 1n, "voter")} of these {String(roll.size)} can take
               the treasury. Make sure that each is a member, and is there once.
             </Warning>,
-            <Streamed key="roll" label="Voters" open={() => votersOf(client, bylaws.space, bylaws.roll, once)}>
-              {(account) => <Who session={session} account={account} />}
-            </Streamed>,
+            <Voters key="roll" session={session} space={bylaws.space} roll={bylaws.roll} />,
           ]
-        : ["An election that is open still counts."],
-    button: "Yes, approve",
+        : ["An election that is open still counts."]),
+    ],
+    button: isLetPass ? "Yes, adopt it" : "Yes, approve",
     act: () => session.outbox.send({ kind: "adoptBylaws", treasury, bylaws }),
   };
 }
 
+/** Whether each election that is not settled is among the polls of the bylaws' space, and is lost or has lapsed. */
+async function areAllOver(session: Session, treasury: bigint, { bylaws, agenda }: Constitution, time: bigint) {
+  if (!bylaws || !agenda?.called) return false;
+  const { client, once } = session.connection;
+  let found = 0n;
+  for await (const { value: poll } of entriesOf(client, sorts.polls, bylaws.space, once)) {
+    if (poll.election?.slate.treasury !== treasury || (poll.turn > 0n && poll.turn <= agenda.settled)) continue;
+    if (time < poll.closes || (isWon(poll, time) && time < poll.closes + SEATING_MILLIS)) return false;
+    if (poll.turn > 0n) found++;
+  }
+  return found === agenda.called - agenda.settled;
+}
+
+async function whoElects(session: Session, treasury: bigint) {
+  const { connection } = session;
+  const { value: constitution, time } = await connection.read(queries.entry(sorts.constitution, treasury, true));
+  if (!constitution) return undefined;
+  const { bylaws, agenda } = constitution;
+  // The space may be one that these officers cannot read.
+  const isCalled =
+    isContested(constitution, time) && !(await areAllOver(session, treasury, constitution, time).catch(() => false));
+  const asked = agenda?.amendment;
+  const isRefused =
+    bylaws &&
+    asked &&
+    (await connection.read(queries.entry(sorts.polls, bylaws.space, asked.poll)).then(
+      (poll) => poll.value && isVotedDown(poll.value, poll.time),
+      () => false,
+    ));
+  const amendment =
+    asked && time < asked.due + SEATING_MILLIS ? { ...asked, isRefused, isDue: time >= asked.due } : undefined;
+  return { constitution, isCalled, amendment };
+}
+
 /** An earlier board may have left bylaws or an election behind, in a space that this one cannot read. So neither is folded away. */
 export function WhoElects({ session, account }: { session: Session; account: bigint }) {
-  const load = () => session.connection.read(queries.entry(sorts.constitution, account, true));
+  const seen = useWatched(() => whoElects(session, account), [account, session.receipts], WATCH_MILLIS).value;
+  if (!seen) return null;
+  const { constitution, isCalled, amendment } = seen;
+  const seated = lastSeated(constitution);
   return (
-    <Loaded key={session.receipts} load={load}>
-      {({ value, time }) => (
-        <>
-          {value && time < value.busyUntil && (
-            <p class="notice">
-              An election has been called. Unless it is lost or seated already, it can replace the officers until{" "}
-              {when(value.busyUntil)}.
-            </p>
-          )}
-          {value?.bylaws && (
-            <>
-              <p>It is to {bylawsWords(value.bylaws)}.</p>
-              <ConfirmedForm button="End that" quiet review={() => reviewBylaws(session, account, undefined)} />
-            </>
-          )}
-        </>
+    <>
+      {isCalled && (
+        <p class="notice">
+          An election has been called. Unless it is lost or seated already, it can replace the officers until{" "}
+          {when(constitution.busyUntil)}.
+        </p>
       )}
-    </Loaded>
+      {seated && (
+        <p>
+          The winners of election {String(seated.poll)} in{" "}
+          <a href={`#spaces/${seated.space}`}>space {String(seated.space)}</a> were seated.
+        </p>
+      )}
+      {constitution.bylaws && <p>It is to {bylawsWords(constitution.bylaws)}.</p>}
+      {amendment && (
+        <p class="notice">
+          In poll {String(amendment.poll)} the voters were asked whether it shall {bylawsWords(amendment.bylaws)}.{" "}
+          {amendment.isRefused
+            ? "They voted that down."
+            : `Unless they vote that down, an officer can adopt it from ${when(amendment.due)}, for 14 days.`}
+        </p>
+      )}
+      {amendment?.isDue && !amendment.isRefused && (
+        <ConfirmedForm
+          button="Adopt the amendment"
+          review={() => reviewBylaws(session, account, amendment.bylaws, true)}
+        />
+      )}
+      {constitution.bylaws && (
+        <ConfirmedForm button="End the elections" quiet review={() => reviewBylaws(session, account, undefined)} />
+      )}
+    </>
   );
 }
 

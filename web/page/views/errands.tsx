@@ -67,6 +67,10 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
   if (outcome.verdict === "already enrolled") {
     return { tone: "good", headline: "Done before", detail: `That code was enrolled already. ${creation(entry)}` };
   }
+  if (operation.kind === "adoptBylaws" && outcome.created !== undefined) {
+    const detail = `The bylaws have not changed yet. Unless poll ${outcome.created} votes that down, an officer can then adopt it. ${checked}`;
+    return { tone: "waiting", headline: "Put to the voters", detail };
+  }
   if (outcome.verdict === "approved") {
     return !voted || isAwaited(operation, voted)
       ? { tone: "waiting", headline: "Vote counted", detail: `${refusal("approved")} ${checked}` }

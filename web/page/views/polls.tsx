@@ -1,29 +1,20 @@
 /** A space's polls, the member's ballot in each, and who else has voted. */
 import { useSignal } from "@preact/signals";
-import {
-  ballotsOf,
-  type CheckedTally,
-  clearPoll,
-  isWon,
-  queries,
-  sorts,
-  tallyProof,
-  votersOf,
-} from "../../src/index.ts";
+import { ballotsOf, type CheckedTally, clearPoll, isWon, queries, sorts, tallyProof, toHex } from "../../src/index.ts";
+import { lastSeated, SEATING_MILLIS } from "../../src/polls.ts";
 import { isOnRoll } from "../../src/space-polls.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { Card, download, Folded, Form, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { counted, slateWords } from "../words.ts";
-import { CallElection } from "./elections.tsx";
+import { CallElection, Voters } from "./elections.tsx";
 import { OPEN_BALLOTS, OpenPoll } from "./open-poll.tsx";
 import { Who } from "./payee.tsx";
 import { Streamed } from "./streamed.tsx";
 import { Tally } from "./tally.tsx";
 
 const NUMBERS_AT_ONCE = 20n;
-const DAY_MILLIS = 86_400_000n;
-const [SEATING_MILLIS, KEPT_MILLIS] = [14n * DAY_MILLIS, 400n * DAY_MILLIS];
+const KEPT_MILLIS = 400n * 86_400_000n;
 
 type Shown = CheckedTally & { readonly session: Session };
 
@@ -74,13 +65,16 @@ function PollView(shown: Shown) {
       <Tally {...shown} />
       {time < poll.closes && <Ballot {...shown} />}
       {isWon(poll, time) && time < poll.closes + SEATING_MILLIS && <Seating {...shown} />}
+      {poll.amendment?.bylaws?.space === space && (
+        <Folded summary={`Who would vote in future: roll ${poll.amendment.bylaws.roll}`}>
+          <Voters session={session} space={space} roll={poll.amendment.bylaws.roll} />
+        </Folded>
+      )}
       <Folded summary={`Who may vote: roll ${poll.roll}`}>
         <p>
           The poll was opened by <Who session={session} account={poll.convener} />.
         </p>
-        <Streamed label="Voters" open={() => votersOf(client, space, poll.roll, once)}>
-          {(account) => <Who session={session} account={account} />}
-        </Streamed>
+        <Voters session={session} space={space} roll={poll.roll} />
       </Folded>
       <Folded summary="Who has voted">
         <Streamed label="Ballots" open={() => ballotsOf(client, space, number, once)}>
@@ -112,19 +106,28 @@ function PollView(shown: Shown) {
   );
 }
 
-/** Seating a board voids the other elections, except later ones under the same bylaws. */
-function Seating({ session, space, number, poll: { election } }: Shown) {
-  const stands = async () => {
-    if (!election) return false;
+/** Seating a board voids the elections that were called before it. */
+function Seating({ session, space, number, poll: { election, turn } }: Shown) {
+  const look = async () => {
     const { connection } = session;
-    const term = (await connection.read(queries.entry(sorts.bylaws, space, election.slate.treasury))).value?.term;
-    if (term === undefined || term === election.term) return true;
-    const seated = term - ((space + 1n) << 32n);
-    if (seated < 0n || seated >= number) return false;
-    const earlier = (await connection.read(queries.entry(sorts.polls, space, seated))).value?.election?.bylaws;
-    return (["roll", "quorum", "seconds"] as const).every((part) => earlier?.[part] === election.bylaws[part]);
+    const constitution =
+      election && (await connection.read(queries.entry(sorts.bylaws, space, election.slate.treasury))).value;
+    if (!constitution) return "stands";
+    const seated = lastSeated(constitution);
+    if (seated?.space === space && seated.poll === number) return "seated";
+    if (turn > 0n) return turn > (constitution.agenda?.settled ?? 0n) ? "stands" : "void";
+    // One from before version 4 is void too if an earlier one under other bylaws has been seated.
+    if (constitution.term === election.term) return "stands";
+    if (seated?.space !== space || seated.poll > number) return "void";
+    const earlier = (await connection.read(queries.entry(sorts.polls, space, seated.poll))).value?.election?.bylaws;
+    return (["roll", "quorum", "seconds"] as const).every((part) => earlier?.[part] === election.bylaws[part])
+      ? "stands"
+      : "void";
   };
-  if (!useWatched(stands, [session.receipts]).value || !election) return null;
+  const standing = useWatched(look, [session.receipts]).value;
+  if (!standing || !election) return null;
+  if (standing !== "stands")
+    return <p>{standing === "seated" ? "They have been seated." : "Another election has been seated since."}</p>;
   const { slate } = election;
   return (
     <ConfirmedForm
@@ -153,16 +156,30 @@ function Ballot(shown: Shown) {
   const { client, once } = session.connection;
   const mayVote = useWatched(() => isOnRoll(client, space, poll.roll, session.account, once)).value;
   const cast = reading?.value;
-  const isBinding = session.access?.keys.some((key) => cast?.keyMark.every((byte, at) => byte === key[at]));
+  const canReplace = session.connection.version >= 4n;
   const review = (choices: bigint[]): Question => ({
     title: (
       <>
         Vote for <bdi>{choiceWords(shown, choices)}</bdi>?
       </>
     ),
-    says: [<Warning key="open">{OPEN_BALLOTS}</Warning>, "You cannot take it back, and nobody can erase it."],
+    says: [
+      <Warning key="open">{OPEN_BALLOTS}</Warning>,
+      cast && `It replaces your vote for ${choiceWords(shown, cast.choices)}.`,
+      canReplace
+        ? "You can change it until the poll closes, but not withdraw it. The history keeps each ballot."
+        : "Nobody can erase it.",
+    ],
     button: "Cast my ballot",
-    act: () => session.outbox.send({ kind: "castBallot", space, poll: number, roll: poll.roll, choices }),
+    act: () =>
+      session.outbox.send({
+        kind: "castBallot",
+        space,
+        poll: number,
+        roll: poll.roll,
+        choices,
+        ...(cast && { replaces: cast.mark }),
+      }),
   });
   const reviewChosen = (_: unknown, data: FormData) => {
     const choices = data.getAll(`poll-${number}`).map((place) => BigInt(String(place)));
@@ -170,27 +187,32 @@ function Ballot(shown: Shown) {
       throw new RangeError(`Choose ${mostChoices > 1n ? "up to " : ""}${counted(mostChoices, "option")}.`);
     return review(choices);
   };
+  const choosing = (
+    <>
+      <ConfirmedForm button="Vote" review={reviewChosen}>
+        {options.map((option, place) => (
+          <label key={option} class="option">
+            <input type={mostChoices > 1n ? "checkbox" : "radio"} name={`poll-${number}`} value={place} />{" "}
+            <bdi>{option}</bdi>
+          </label>
+        ))}
+      </ConfirmedForm>
+      <ConfirmedForm button="Abstain" quiet review={() => review([])} />
+    </>
+  );
   return (
     <>
       {cast && (
         <p class="notice good">
           You have voted for <bdi>{choiceWords(shown, cast.choices)}</bdi>.
-          {!isBinding && " The device that did so is gone, so you may vote anew."}
         </p>
       )}
       {mayVote === false && <p>You are not on this poll's roll.</p>}
-      {reading && mayVote && !isBinding && (
-        <>
-          <ConfirmedForm button="Vote" review={reviewChosen}>
-            {options.map((option, place) => (
-              <label key={option} class="option">
-                <input type={mostChoices > 1n ? "checkbox" : "radio"} name={`poll-${number}`} value={place} />{" "}
-                <bdi>{option}</bdi>
-              </label>
-            ))}
-          </ConfirmedForm>
-          <ConfirmedForm button="Abstain" quiet review={() => review([])} />
-        </>
+      {reading && mayVote && !cast && choosing}
+      {mayVote && cast && canReplace && (
+        <Folded key={toHex(cast.mark)} summary="Change my vote">
+          {choosing}
+        </Folded>
       )}
     </>
   );

@@ -77,9 +77,7 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
           role={role}
           isBanned={listed && listing?.isBan === true}
         />
-        {!space.secrecy && !session.connection.isInVersion1 && (space.open || role) && (
-          <Polls session={session} space={number} isIn={isIn} />
-        )}
+        {!space.secrecy && !session.connection.isInVersion1 && <Polls session={session} space={number} isIn={isIn} />}
         {isIn && !session.connection.isInVersion1 && (
           <Records session={session} space={number} isClosed={!!space.secrecy} moderates={moderates} />
         )}

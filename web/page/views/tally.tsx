@@ -1,24 +1,32 @@
 /** Where a poll stands. */
-import { type CheckedTally, isWon } from "../../src/index.ts";
-import { counted, figure, slateWords, when } from "../words.ts";
+import { accountName, type CheckedTally, isVotedDown, isWon } from "../../src/index.ts";
+import { bylawsWords, counted, figure, slateWords, when } from "../words.ts";
 
 function standingOf({ poll, time }: CheckedTally): string {
   if (time < poll.closes) return `Open until ${when(poll.closes)}, so this is not final.`;
+  const closed = `Closed ${poll.closes === poll.announced ? "at" : "no earlier than"} ${when(poll.announced)}`;
+  if (poll.amendment) return `${closed}. It was ${isVotedDown(poll, time) ? "" : "not "}voted down.`;
   const result = poll.election ? ` The slate has ${isWon(poll, time) ? "won" : "lost"}.` : "";
-  return `Closed ${poll.closes === poll.announced ? "at" : "no earlier than"} ${when(poll.announced)}, ${poll.ballots >= poll.quorum ? "with" : "without"} its quorum.${result}`;
+  return `${closed}, ${poll.ballots >= poll.quorum ? "with" : "without"} its quorum.${result}`;
 }
 
 export function Tally(tally: CheckedTally) {
-  const { question, election, votes, ballots, voters, quorum } = tally.poll;
+  const { question, election, amendment, votes, ballots, voters, quorum } = tally.poll;
   return (
     <>
       <h3>
-        {election ? "Election" : "Poll"} {String(tally.number)}
+        {election ? "Election" : amendment ? "Amendment" : "Poll"} {String(tally.number)}
       </h3>
       <p class="words" dir="auto">
         {question.text}
       </p>
       {election && <p class="notice">This hands the money to {slateWords(election.slate)}.</p>}
+      {amendment && (
+        <p class="notice">
+          The officers want the treasury {accountName(amendment.treasury)} to {bylawsWords(amendment.bylaws)}. That
+          passes unless more vote against it than for it.
+        </p>
+      )}
       <ul class="lines" aria-label="Tally">
         {question.options.map((option, place) => (
           <li key={option}>
@@ -27,7 +35,8 @@ export function Tally(tally: CheckedTally) {
         ))}
       </ul>
       <p>
-        {counted(ballots, "ballot")} from {counted(voters, "voter")}; it needs {figure(quorum)}. {standingOf(tally)}
+        {counted(ballots, "ballot")} from {counted(voters, "voter")}
+        {amendment ? "" : `; it needs ${figure(quorum)}`}. {standingOf(tally)}
       </p>
     </>
   );

@@ -63,17 +63,20 @@ class PollCommandsTest {
             assertThat(network.succeeds(opening)).contains("Roll 0: 3 voters", "as poll 1");
             assertThat(network.fails(opening)).contains("already, as poll 1");
             assertThat(network.fails("poll vote 1 1 2 --as alice")).contains("more than one");
+            network.succeeds("poll vote 1 1 #1 --as alice");
+            assertThat(network.fails("poll vote 1 1 #2 --roll 0 --as alice")).contains("cast its ballot already");
             network.succeeds("poll vote 1 1 #2 --as alice");
-            assertThat(network.fails("poll vote 1 1 #1 --as alice")).contains("cast its ballot already");
 
             var outsider = new Wallet(folder.resolve("carol"));
             outsider.save(network.wallet().network());
             outsider.link(network.wallet().key("carol"), 2);
             var terminal = new Terminal(folder);
-            for (String read : List.of("list 1", "show 1 1", "ballots 1 1", "voters 1 0")) {
+            for (String read : List.of("list 1", "ballots 1 1", "voters 1 0")) {
                 assertThat(terminal.fails("carol", "poll " + read)).contains("shown only to");
             }
-            terminal.succeeds("carol", "poll vote 1 1 --abstain --roll 0 --as carol");
+            assertThat(terminal.succeeds("carol", "poll show 1 1")).contains("Floors?");
+            terminal.succeeds("carol", "poll vote 1 1 #1 --roll 0 --as carol");
+            terminal.succeeds("carol", "poll vote 1 1 --abstain --as carol");
 
             assertThat(network.fails("election call steward 1 bob carol --as alice"))
                     .contains("there is no roll");
@@ -83,6 +86,7 @@ class PollCommandsTest {
             }
             network.succeeds("election call steward 1 bob carol --as alice");
             assertThat(network.succeeds("account steward")).contains("elected by roll 0 of space 1", "an ELECTION");
+            assertThat(terminal.succeeds("carol", "poll list 1")).contains("an ELECTION");
             network.succeeds("poll vote 1 2 for --as alice");
             network.succeeds("poll vote 1 2 1 --roll 0 --as bob");
             assertThat(network.fails("election seat 1 2 --as alice")).contains("the election is open");
@@ -109,6 +113,15 @@ class PollCommandsTest {
             assertThat(network.succeeds("poll roll 1 --coop 0 --without bob --as alice"))
                     .contains("Roll 3: 2 voters");
             network.succeeds("poll clear 1 3 --as alice");
+            network.succeeds("election abolish steward --as bob");
+            assertThat(network.succeeds("election abolish steward --as carol")).contains("asked in poll 4");
+            assertThat(network.succeeds("account steward --accept-old"))
+                    .contains("an AMENDMENT")
+                    .doesNotContain("an ELECTION");
+            network.skipTo(today.plusDays(18));
+            assertThat(network.succeeds("poll show 1 4")).contains("an AMENDMENT", "not voted down");
+            network.succeeds("election abolish steward --as bob");
+            assertThat(network.succeeds("account steward --accept-old")).doesNotContain("elected by", "an AMENDMENT");
             network.succeeds("space create Board --closed --as alice");
             assertThat(network.fails("poll roll 2 --as alice")).contains("nothing was sent");
         }

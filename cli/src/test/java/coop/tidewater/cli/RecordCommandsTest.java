@@ -49,7 +49,9 @@ class RecordCommandsTest {
             }
             assertThat(get(network, "polls?limit=1"))
                     .contains("\"question\":\"Roof1\"", "\"votes\":[0,1]", "\"next\":\"3\"");
-            assertThat(get(network, "ballots?poll=1")).contains("\"entries\":[{\"account\":\"1-95\",\"choices\":[1]}]");
+            assertThat(get(network, "ballots?poll=1"))
+                    .containsPattern(
+                            "\"entries\":\\[\\{\"account\":\"1-95\",\"mark\":\"[0-9a-f]{16}\",\"choices\":\\[1]}]");
             assertThat(get(network, "voters?roll=0")).contains("\"entries\":[{\"accounts\":[\"0-98\",\"1-95\"]}]");
             assertThat(get(network, "rolls")).contains("\"stage\":\"fixed\"");
             repeatsASealedPut(network);

@@ -23,6 +23,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -135,6 +136,13 @@ final class SmallNetwork implements AutoCloseable {
         long days = ChronoUnit.DAYS.between(LocalDate.now(ZoneOffset.UTC), day);
         close();
         startAll(Duration.ofDays(days));
+        // A pass that is signed just before block time leaps has expired when it arrives.
+        long leaptMillis =
+                System.currentTimeMillis() + Duration.ofDays(days).minusHours(1).toMillis();
+        while (nodes.stream()
+                .anyMatch(node -> node.ledger().certified().header().timeMillis() < leaptMillis)) {
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
         Pattern ahead = Pattern.compile("(%d|%d) days ahead".formatted(days - 1, days));
         while (!ahead.matcher(succeeds("balance bob --timeout 120 --accept-old"))
                 .find()) {

@@ -5,6 +5,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.poll.BallotPaper;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.Roll;
@@ -95,6 +96,12 @@ public record SpacePolls(LedgerClient client, long space) {
 
     public Reading<Roll> roll(long number) {
         return client.read(new Query.OfEntry<>(Sorts.ROLLS, space, number)).join();
+    }
+
+    /** To replace it, send a ballot {@linkplain Operation.CastBallot#replacing that names it}. */
+    public Reading<BallotPaper> ballot(long poll, long voter) {
+        return client.read(new Query.OfEntry<>(Sorts.BALLOTS, space, new PollKey(poll, voter)))
+                .join();
     }
 
     public Stream<Long> voters(long roll) {

@@ -255,6 +255,8 @@ class SharedVectorsTest {
                 new Operation.OpenPoll(
                         2, 4, new Question("Roof?", List.of("Tiles", "Slate", "Tin"), 2), 3, 1_800_000_000_000L);
             case "castBallot" -> new Operation.CastBallot(2, 5, 4, List.of(0, 2));
+            case "castBallot in place of another" ->
+                new Operation.CastBallot(2, 5, 4, List.of(1), OptionalLong.of(0x0102030405060708L));
             case "callElection" -> new Operation.CallElection(2, 4, slate());
             case "seatBoard" -> new Operation.SeatBoard(2, 6, slate());
             case "clearPoll" -> new Operation.ClearPoll(2, 5);

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -22,11 +23,13 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.Question;
@@ -45,6 +48,8 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Polls, and the election of a treasury's officers. */
@@ -57,8 +62,8 @@ class MembersVotesTest {
     private static final int AGAINST = 1;
     private static final Question ROOF = new Question("Roof?", List.of("Tiles", "Slate", "Tin"), 2);
 
-    private final Town town = new Town().withLongestGap(Duration.ofDays(10));
-    private final Ledger ledger = town.open();
+    private Town town = new Town().withLongestGap(Duration.ofDays(10));
+    private Ledger ledger = town.open();
 
     @Test
     void eachVoterHasOneBallotUntilItCloses() {
@@ -150,8 +155,25 @@ class MembersVotesTest {
 
         town.attempt(ledger, 3, stolen, new Operation.Vote(3, new Motion.Revoke(stolen.publicKey())));
 
-        assertThat(List.of(vote(3, poll, 2), vote(3, poll, 0))).containsExactly(DONE, ALREADY_VOTED);
+        assertThat(List.of(perform(3, replacing(3, poll, 2)), vote(3, poll, 0))).containsExactly(DONE, ALREADY_VOTED);
         assertThat(poll(poll).count()).isEqualTo(new Poll.Count(1, List.of(0L, 0L, 1L), false));
+    }
+
+    @Test
+    void aBallotThatANodeHoldsBackReplacesNoLaterOneAndNoneDoesAfterTheClose() {
+        long poll = open(draw(3, 4));
+        vote(3, poll, 0);
+        Operation heldBack = replacing(3, poll, 1);
+
+        assertThat(List.of(
+                        perform(3, replacing(3, poll, 0, 2)),
+                        perform(3, heldBack),
+                        perform(3, replacing(3, poll, 0)),
+                        perform(3, heldBack)))
+                .containsExactly(DONE, ALREADY_VOTED, DONE, ALREADY_VOTED);
+        town.run(ledger, HOUR_MILLIS);
+        assertThat(perform(3, replacing(3, poll, 1))).isEqualTo(Verdict.POLL_CLOSED);
+        assertThat(poll(poll).count()).isEqualTo(new Poll.Count(1, List.of(1L, 0L, 0L), false));
     }
 
     @Test
@@ -267,21 +289,161 @@ class MembersVotesTest {
         long roll = adoptBylaws();
         long members = won(roll, slate(5, 6));
         long clique = draw(1, 2);
-        adopt(Optional.of(new Bylaws(SPACE, clique, 2, 1)));
-        long rival = create(1, new Operation.CallElection(SPACE, clique, slate(1, 2)));
-        assertThat(List.of(vote(1, rival, FOR), vote(2, rival, FOR))).containsOnly(DONE);
-        adopt(Optional.empty());
-        town.run(ledger, 1_000);
-        assertThat(seat(rival)).isEqualTo(NOT_ELECTED);
+        Optional<Bylaws> quick = Optional.of(new Bylaws(SPACE, clique, 2, 1));
+        propose(quick);
         town.run(ledger, poll(members).seatingEndsMillis() - town.nowMillis() - 1);
 
-        assertThat(List.of(seat(rival), seat(members))).containsExactly(NOT_ELECTED, DONE);
-        town.run(ledger, 1);
         assertThat(List.of(
-                        seat(rival),
+                        repeat(1, quick),
+                        perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))),
+                        seat(members)))
+                .containsExactly(APPROVED, NO_BYLAWS, DONE);
+        town.pass(1);
+        assertThat(List.of(
+                        repeat(1, quick),
                         perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))),
                         perform(3, new Operation.CallElection(SPACE, roll, slate(1, 2)))))
-                .containsExactly(NOT_ELECTED, NO_BYLAWS, DONE);
+                .containsExactly(Verdict.NO_VOTE, NO_BYLAWS, DONE);
+    }
+
+    @Test
+    void norOneThatTheMembersCallInAnswerToItsAmendment() {
+        long roll = adoptBylaws();
+        propose(Optional.empty());
+        town.run(ledger, HOUR_MILLIS - 1);
+        long members = won(roll, slate(1, 6));
+        town.run(ledger, HOUR_MILLIS);
+
+        assertThat(List.of(repeat(1, Optional.empty()), seat(members))).containsExactly(APPROVED, DONE);
+        town.run(ledger, Poll.SEATING.toMillis());
+        assertThat(repeat(1, Optional.empty()))
+                .as("the seating has dropped the amendment")
+                .isEqualTo(APPROVED);
+        assertThat(constitution().bylaws()).isPresent();
+    }
+
+    @Test
+    void anAmendmentPassesUnlessMoreVoteAgainstThanFor() {
+        long roll = adoptBylaws();
+        Optional<Bylaws> newer = Optional.of(new Bylaws(SPACE, draw(3, 4, 5, 6, 7, 9), 3, 60));
+        long refused = propose(newer);
+        assertThat(List.of(vote(9, refused, FOR), vote(3, refused, AGAINST), vote(4, refused)))
+                .containsExactly(NOT_ON_ROLL, DONE, DONE);
+        town.run(ledger, HOUR_MILLIS);
+
+        long tied = propose(newer);
+        assertThat(List.of(vote(3, tied, AGAINST), vote(4, tied, FOR))).containsOnly(DONE);
+        town.run(ledger, HOUR_MILLIS - 1);
+        assertThat(town.perform(ledger, 1, new Operation.AdoptBylaws(TREASURY, newer)))
+                .isEqualTo(new Outcome(APPROVED, OptionalLong.of(tied)));
+        assertThat(constitution().bylaws().map(Bylaws::roll)).contains(roll);
+        town.pass(1);
+
+        assertThat(List.of(repeat(3, newer), repeat(1, Optional.empty()), repeat(2, newer)))
+                .containsExactly(Verdict.NO_VOTE, APPROVED, DONE);
+        assertThat(constitution().bylaws()).isEqualTo(newer);
+    }
+
+    @Test
+    void onlyTheLastAmendmentCanBeAdoptedAndOnlyForAWhile() {
+        adoptBylaws();
+        Optional<Bylaws> clique = Optional.of(new Bylaws(SPACE, draw(1, 2), 2, 1));
+        propose(clique);
+        propose(Optional.empty());
+        town.run(ledger, HOUR_MILLIS);
+        assertThat(repeat(1, clique)).isEqualTo(APPROVED);
+        town.run(ledger, Poll.SEATING.toMillis());
+
+        assertThat(repeat(1, Optional.empty())).isEqualTo(APPROVED);
+    }
+
+    @Test
+    void aStallShortensNeitherAnAmendmentsPollNorTheTimeToSeat() {
+        long roll = adoptBylaws();
+        propose(Optional.empty());
+        town.pass(2 * Poll.SEATING.toMillis());
+        assertThat(repeat(1, Optional.empty())).isEqualTo(APPROVED);
+        long election = won(roll, slate(5, 6));
+        town.run(ledger, HOUR_MILLIS);
+        town.order(ledger);
+        town.pass(2 * Poll.SEATING.toMillis());
+
+        assertThat(List.of(repeat(1, Optional.empty()), seat(election))).containsExactly(APPROVED, DONE);
+    }
+
+    @Test
+    void aVoterWhoKeepsCallingElectionsCannotFreezeTheRoll() {
+        long roll = adoptBylaws();
+        propose(Optional.empty());
+        for (int days = 0; days < 15; days++) {
+            call(roll, slate(3, 4));
+            town.run(ledger, 24 * HOUR_MILLIS);
+        }
+
+        assertThat(repeat(1, Optional.empty())).isEqualTo(DONE);
+    }
+
+    @Test
+    void anElectionUnderShorterBylawsClosesNoEarlierThanTheOneBefore() {
+        long roll = adoptBylaws();
+        Optional<Bylaws> quick = Optional.of(new Bylaws(SPACE, roll, 3, 1));
+        propose(quick);
+        town.run(ledger, HOUR_MILLIS);
+        long earlier = call(roll, slate(3, 4));
+        assertThat(repeat(1, quick)).isEqualTo(DONE);
+
+        assertThat(poll(call(roll, slate(5, 6))).closesMillis())
+                .isEqualTo(poll(earlier).closesMillis());
+    }
+
+    @Test
+    void officersCannotEscapeByDissolvingTheTreasury() {
+        adoptBylaws();
+        var dissolution = new Operation.Vote(TREASURY, new Motion.Appoint(Board.NONE));
+        assertThat(perform(1, dissolution)).isEqualTo(Verdict.BYLAWS_STAND);
+
+        amend(Optional.empty());
+
+        assertThat(List.of(perform(1, dissolution), perform(2, dissolution))).containsOnly(DONE);
+    }
+
+    @Test
+    void anElectionFromVersion3StillUndoesBylawsThatNoVoterWasAskedAbout() {
+        town = Town.inVersion(Version.THIRD);
+        ledger = town.open();
+        long roll = adoptBylaws();
+        long members = won(roll, slate(5, 6));
+        long clique = draw(1, 2);
+        adopt(Optional.of(new Bylaws(SPACE, clique, 2, 1)));
+        var rivalry = new Operation.CallElection(SPACE, clique, slate(1, 2));
+        long before = create(1, rivalry);
+        town.upgrade(ledger);
+        List<Long> rivals = List.of(before, create(1, rivalry));
+        rivals.forEach(rival ->
+                assertThat(List.of(vote(1, rival, FOR), vote(2, rival, FOR))).containsOnly(DONE));
+        town.run(ledger, poll(members).seatingEndsMillis() - town.nowMillis() - 1);
+
+        assertThat(rivals.stream().map(this::seat)).containsOnly(NOT_ELECTED);
+        assertThat(List.of(seat(members), seat(members))).containsExactly(DONE, NOT_ELECTED);
+        town.pass(1);
+        assertThat(rivals.stream().map(this::seat)).containsOnly(NOT_ELECTED);
+        assertThat(constitution().bylaws().map(Bylaws::roll)).contains(roll);
+    }
+
+    @Test
+    void electionsAndBallotsOfVersion3KeepTheirPlace() {
+        town = Town.inVersion(Version.THIRD);
+        ledger = town.open();
+        long roll = adoptBylaws();
+        List<Long> old = List.of(won(roll, slate(1, 2)), won(roll, slate(1, 3)), won(roll, slate(1, 4)));
+        town.upgrade(ledger);
+        long newer = won(roll, slate(5, 6));
+        assertThat(perform(5, replacing(5, old.get(1), FOR))).isEqualTo(DONE);
+        assertThat(poll(old.get(1)).count().votes()).containsExactly(3L, 0L);
+        town.run(ledger, HOUR_MILLIS);
+
+        assertThat(List.of(seat(old.get(1)), seat(old.get(0)), seat(newer), seat(old.get(2))))
+                .containsExactly(DONE, NOT_ELECTED, DONE, NOT_ELECTED);
     }
 
     @Test
@@ -292,7 +454,7 @@ class MembersVotesTest {
         town.run(ledger, HOUR_MILLIS);
         long members = won(roll, slate(5, 6));
         assertThat(seat(earlier)).isEqualTo(DONE);
-        adopt(Optional.empty());
+        propose(Optional.empty());
         town.run(ledger, HOUR_MILLIS);
 
         assertThat(List.of(seat(members), seat(members), seat(earlier), seat(spare)))
@@ -303,17 +465,15 @@ class MembersVotesTest {
     void noBoardPlantsAnElectionForYearsAhead() {
         makeTreasury();
         long clique = draw(1, 2);
-        for (int seconds = 1; seconds <= 60; seconds++) {
-            adopt(Optional.of(new Bylaws(SPACE, clique, 2, seconds)));
-            perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2)));
+        adopt(Optional.of(new Bylaws(SPACE, clique, 2, Bylaws.MAX_LENGTH.toSeconds())));
+        for (int seconds = 1; seconds <= 20; seconds++) {
+            propose(Optional.of(new Bylaws(SPACE, clique, 2, seconds)));
+            assertThat(perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))))
+                    .isEqualTo(DONE);
         }
 
         assertThat(Town.list(ledger, Sorts.POLLS, SPACE).values())
-                .hasSizeGreaterThan(1)
                 .allMatch(poll -> poll.closesMillis() <= town.nowMillis() + 90 * 24 * HOUR_MILLIS);
-        town.run(ledger, Poll.SEATING.toMillis());
-        assertThat(perform(1, new Operation.CallElection(SPACE, clique, slate(1, 2))))
-                .isEqualTo(DONE);
     }
 
     @Test
@@ -338,7 +498,7 @@ class MembersVotesTest {
     void aVictoryLapsesAndEndedBylawsGiveTheirMemoryBack() {
         long election = won(adoptBylaws(), slate(5, 6));
         town.run(ledger, HOUR_MILLIS + Poll.SEATING.toMillis());
-        adopt(Optional.empty());
+        amend(Optional.empty());
 
         assertThat(seat(election)).isEqualTo(NOT_ELECTED);
         Access access =
@@ -348,8 +508,11 @@ class MembersVotesTest {
 
     @Test
     void endedBylawsGiveTheirMemoryBackOnceTheirElectionIsCleared() {
-        long election = call(adoptBylaws(), slate(5, 6));
-        adopt(Optional.empty());
+        long roll = adoptBylaws();
+        propose(Optional.empty());
+        town.run(ledger, HOUR_MILLIS);
+        long election = call(roll, slate(5, 6));
+        assertThat(repeat(1, Optional.empty())).isEqualTo(DONE);
         town.run(ledger, HOUR_MILLIS + Poll.SEATING.toMillis());
         clear(3, election);
 
@@ -368,8 +531,12 @@ class MembersVotesTest {
 
         assertThat(List.of(perform(1, old), perform(2, old), perform(3, old))).containsExactly(APPROVED, DONE, DONE);
         assertThat(List.of(perform(3, outvoted), perform(3, next), perform(2, next)))
-                .containsExactly(APPROVED, APPROVED, DONE);
-        assertThat(List.of(perform(1, old), perform(1, outvoted))).containsOnly(APPROVED);
+                .containsOnly(APPROVED);
+        assertThat(town.perform(ledger, 1, outvoted)).as("it opens no poll").isEqualTo(Outcome.of(APPROVED));
+        town.run(ledger, 60_000);
+        assertThat(perform(2, next)).isEqualTo(DONE);
+        assertThat(List.of(town.perform(ledger, 1, old), town.perform(ledger, 2, outvoted)))
+                .containsOnly(Outcome.of(APPROVED));
     }
 
     @Test
@@ -405,18 +572,25 @@ class MembersVotesTest {
         assertThat(seat(members)).isEqualTo(DONE);
     }
 
-    @Test
-    @ExpectedToFail(value = "bug-core3-2: a newer roll looks like a clique's", withExceptions = AssertionError.class)
-    void anEarlierVictoryVoidsNoElectionUnderANewerRoll() {
-        long earlier = won(adoptBylaws(), slate(1, 2, 8));
-        town.run(ledger, HOUR_MILLIS);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEarlierVictoryVoidsNoElectionUnderANewerRoll(boolean isSeatedLast) {
+        long roll = adoptBylaws();
         long newer = draw(3, 4, 5, 6, 7, 9);
-        adopt(Optional.of(new Bylaws(SPACE, newer, 3, HOUR_MILLIS / 1000)));
+        Optional<Bylaws> amended = Optional.of(new Bylaws(SPACE, newer, 3, HOUR_MILLIS / 1000));
+        propose(amended);
+        town.run(ledger, HOUR_MILLIS);
+        long earlier = won(roll, slate(1, 2, 8));
+        town.run(ledger, HOUR_MILLIS);
+        assertThat(repeat(1, amended)).isEqualTo(DONE);
         long members = won(newer, slate(5, 6));
-        seat(earlier);
-        town.run(ledger, Poll.SEATING.toMillis());
+        if (!isSeatedLast) {
+            assertThat(seat(earlier)).isEqualTo(DONE);
+        }
+        town.run(ledger, HOUR_MILLIS);
 
-        assertThat(seat(members)).isEqualTo(DONE);
+        assertThat(List.of(seat(members), seat(earlier))).containsExactly(DONE, NOT_ELECTED);
+        assertThat(constitution().bylaws()).isEqualTo(amended);
     }
 
     @Test
@@ -465,19 +639,13 @@ class MembersVotesTest {
         assertThat(List.of(perform(Town.STEWARD, offer), perform(5, resignation)))
                 .containsExactly(Verdict.ALREADY_TAKEN, Verdict.UNFIT_CHANGE);
         giveKeyBack(5, 6);
-        assertThat(List.of(perform(TREASURY, new Operation.Join(SPACE)), perform(5, resignation)))
+        List.of(5L, 6L).forEach(officer -> repeat(officer, Optional.empty()));
+        town.run(ledger, HOUR_MILLIS);
+        assertThat(List.of(
+                        repeat(5, Optional.empty()),
+                        perform(TREASURY, new Operation.Join(SPACE)),
+                        perform(5, resignation)))
                 .containsOnly(DONE);
-    }
-
-    @Test
-    @ExpectedToFail(value = "bug-k-74: ballots may be private (k-75)", withExceptions = AssertionError.class)
-    void noElectionIsHeldWhereAModeratorCouldHideIt() {
-        makeTreasury();
-        long hidden = create(CHAIR, new Operation.CreateSpace("Back room", false));
-        long roll = create(CHAIR, new Operation.DrawRoll(hidden, OptionalLong.empty(), List.of(3L, 4L, 5L), true));
-
-        assertThat(perform(CHAIR, new Operation.AdoptBylaws(TREASURY, Optional.of(new Bylaws(hidden, roll, 2, 60)))))
-                .isEqualTo(UNFIT_POLL);
     }
 
     @Test
@@ -490,7 +658,7 @@ class MembersVotesTest {
         assertThat(memoryOf(TREASURY)).isEqualTo(before);
 
         town.run(ledger, Poll.SEATING.toMillis());
-        adopt(Optional.empty());
+        amend(Optional.empty());
         assertThat(memoryOf(TREASURY))
                 .isEqualTo(Prices.of(ledger.account(TREASURY).orElseThrow().accessAt(0)));
     }
@@ -501,7 +669,7 @@ class MembersVotesTest {
         town.run(ledger, HOUR_MILLIS);
         seat(election);
         giveKeyBack(1, 2);
-        adopt(Optional.empty());
+        amend(Optional.empty());
         Board guardians = Board.ofGuardians(AccessTest.trustees(1, 2, 3, 4, 5), 2, Duration.ofHours(1));
         assertThat(LongStream.of(1, 2)
                         .mapToObj(officer ->
@@ -528,7 +696,6 @@ class MembersVotesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-29: a change of keys passes for a recovery", withExceptions = AssertionError.class)
     void aVoterCannotChangeABallotByChangingKeys() {
         long poll = open(draw(3, 4));
         vote(3, poll, 0);
@@ -580,6 +747,37 @@ class MembersVotesTest {
     private void adopt(Optional<Bylaws> bylaws) {
         var adoption = new Operation.AdoptBylaws(TREASURY, bylaws);
         assertThat(List.of(perform(1, adoption), perform(2, adoption))).containsExactly(APPROVED, DONE);
+    }
+
+    /** Gives the amendment's poll. */
+    private long propose(Optional<Bylaws> bylaws) {
+        var adoption = new Operation.AdoptBylaws(TREASURY, bylaws);
+        assertThat(town.perform(ledger, 1, adoption)).isEqualTo(Outcome.of(APPROVED));
+        Outcome last = town.perform(ledger, 2, adoption);
+        assertThat(last.verdict()).isEqualTo(APPROVED);
+        return last.created().orElseThrow();
+    }
+
+    private Verdict repeat(long officer, Optional<Bylaws> bylaws) {
+        return perform(officer, new Operation.AdoptBylaws(TREASURY, bylaws));
+    }
+
+    /** With no election to wait for, and no voter who objects. */
+    private void amend(Optional<Bylaws> bylaws) {
+        propose(bylaws);
+        town.run(ledger, HOUR_MILLIS);
+        assertThat(repeat(1, bylaws)).isEqualTo(DONE);
+    }
+
+    private Constitution constitution() {
+        return Town.read(ledger, new Query.OfEntry<>(Sorts.CONSTITUTION, TREASURY, true))
+                .orElseThrow();
+    }
+
+    private Operation replacing(long voter, long poll, Integer... choices) {
+        return new Operation.CastBallot(SPACE, poll, poll(poll).roll(), List.of(choices))
+                .replacing(Town.read(ledger, new Query.OfEntry<>(Sorts.BALLOTS, SPACE, new PollKey(poll, voter)))
+                        .orElseThrow());
     }
 
     private static Slate slate(long... officers) {

@@ -62,7 +62,7 @@ class RandomPollsAndRecordsTest {
 
         for (int block = 0; block < 400; block++) {
             town.pass(random.nextInt(60) == 0 ? Poll.KEPT.toMillis() : random.nextInt(1_000));
-            apply(Stream.generate(() -> unsigned(actor(), operation()))
+            apply(Stream.generate(() -> sometimesReplacing(actor(), operation()))
                     .limit(25)
                     .toList());
             polls().forEach(this::recount);
@@ -102,14 +102,19 @@ class RandomPollsAndRecordsTest {
 
     private void clearAll() {
         town.run(ledger, 2 * Poll.KEPT.toMillis());
+        var abolition = new Operation.AdoptBylaws(TREASURY, Optional.empty());
         for (Operation vote : List.of(
                 new Operation.Vote(TREASURY, Motion.WITHDRAW),
-                new Operation.AdoptBylaws(TREASURY, Optional.empty()),
+                abolition,
                 new Operation.Vote(TREASURY, Motion.WITHDRAW))) {
             apply(LongStream.rangeClosed(1, ACTORS)
                     .mapToObj(officer -> unsigned(officer, vote))
                     .toList());
         }
+        Town.read(ledger, new Query.OfEntry<>(Sorts.CONSTITUTION, TREASURY, true))
+                .flatMap(constitution -> constitution.agenda().amendment())
+                .ifPresent(proposed -> town.run(ledger, proposed.dueMillis() - town.nowMillis()));
+        town.perform(ledger, 1, abolition);
         polls().forEach((number, poll) ->
                 town.perform(ledger, poll.convener(), new Operation.ClearPoll(Town.COMMONS, number)));
         Town.list(ledger, Sorts.ROLLS, Town.COMMONS)
@@ -241,6 +246,16 @@ class RandomPollsAndRecordsTest {
         return LongStream.range(0, Town.MEMBERS)
                 .mapToObj(number -> ledger.account(number).orElseThrow().usage().of(Quota.MEMORY))
                 .toList();
+    }
+
+    /** It goes by the state before the block, so some name a ballot that is gone. */
+    private Action sometimesReplacing(long signer, Operation operation) {
+        if (!(operation instanceof Operation.CastBallot ballot)
+                || ballot.choices().isEmpty()) {
+            return unsigned(signer, operation);
+        }
+        var own = new Query.OfEntry<>(Sorts.BALLOTS, Town.COMMONS, new PollKey(ballot.poll(), signer));
+        return unsigned(signer, Town.read(ledger, own).map(ballot::replacing).orElse(ballot));
     }
 
     private Action unsigned(long signer, Operation operation) {

@@ -22,11 +22,15 @@ import picocli.CommandLine.Parameters;
         name = "election",
         description = "Let the members replace a treasury's officers. They vote with 'commons poll vote'.")
 public final class ElectionCommands {
+    private static final String AMENDING =
+            "Once there are bylaws, that quorum only opens a poll of their roll. Unless more vote against than for, any officer then repeats this command.";
+
     @Command(
             name = "bylaws",
             description = {
                 "As an officer, approve that this roll elects the treasury's officers. A quorum must.",
-                "Check it first with 'commons poll voters': more than half of a quorum of them can take the treasury."
+                "Check it first with 'commons poll voters': more than half of a quorum of them can take the treasury.",
+                AMENDING
             })
     void bylaws(
             @Mixin Acting acting,
@@ -52,7 +56,7 @@ public final class ElectionCommands {
 
     @Command(
             name = "abolish",
-            description = "As an officer, approve that no more elections are called. One that is open still counts.")
+            description = {"As an officer, approve that no more elections are called.", AMENDING})
     void abolish(@Mixin Acting acting, @Parameters(paramLabel = "TREASURY") String treasury) throws IOException {
         acting.perform(new Operation.AdoptBylaws(acting.wallet().account(treasury), Optional.empty()));
     }

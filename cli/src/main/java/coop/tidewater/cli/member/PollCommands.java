@@ -15,9 +15,11 @@ import coop.tidewater.client.SpacePolls;
 import coop.tidewater.client.TallyProof;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.poll.Poll;
+import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.proof.Query;
@@ -138,7 +140,10 @@ public final class PollCommands {
 
     @Command(
             name = "vote",
-            description = {"Cast your ballot. It cannot be taken back.", PollWords.OPEN_BALLOTS})
+            description = {
+                "Cast your ballot, or replace it while the poll is open. It cannot be withdrawn or erased.",
+                PollWords.OPEN_BALLOTS
+            })
     void vote(
             @Mixin Acting acting,
             @Parameters(paramLabel = "SPACE") long space,
@@ -150,7 +155,7 @@ public final class PollCommands {
                             names = "--roll",
                             paramLabel = "ROLL",
                             description =
-                                    "The poll's roll, for a voter who cannot read the space. Give the options by number.")
+                                    "The poll's roll, to cast a first ballot without reading the poll. Give the options by number.")
                     @Nullable
                     Long roll)
             throws IOException {
@@ -164,8 +169,13 @@ public final class PollCommands {
                         space, number, roll, placesOf(chosen, Collections.nCopies(Question.MAX_OPTIONS, "")));
             }
             Poll poll = find(session, space, number);
-            return new Operation.CastBallot(
+            var first = new Operation.CastBallot(
                     space, number, poll.roll(), placesOf(chosen, poll.question().options()));
+            return session.read(new Query.OfEntry<>(Sorts.BALLOTS, space, new PollKey(number, acting.signersAccount())))
+                    .value()
+                    .filter(_ -> session.governance().roster().version() > Version.THIRD)
+                    .map(first::replacing)
+                    .orElse(first);
         });
     }
 

@@ -3,6 +3,7 @@ package coop.tidewater.cli.user;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.TallyProof;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.poll.Amendment;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.poll.Poll;
@@ -33,7 +34,7 @@ public final class PollWords {
                                         + ballot.choices().stream()
                                                 .map(choice -> String.valueOf(choice + 1))
                                                 .collect(Collectors.joining(", ")))
-                        + " on poll " + ballot.poll();
+                        + (ballot.replaces().isPresent() ? " instead," : "") + " on poll " + ballot.poll();
             case Operation.CallElection asked -> "calls an election of " + of(asked.slate()) + ",";
             case Operation.SeatBoard asked -> "seats " + of(asked.slate()) + ", by poll " + asked.poll();
             case Operation.ClearPoll asked -> "clears the poll or roll " + asked.number();
@@ -58,7 +59,16 @@ public final class PollWords {
         if (constitution.bylaws().isPresent()) {
             lines.add("is to " + of(constitution.bylaws()));
         }
-        if (timeMillis < constitution.busyUntilMillis()) {
+        constitution
+                .amendmentAt(timeMillis)
+                .ifPresent(proposed -> lines.add(
+                        "has put an AMENDMENT to those voters in poll %d: to %s. Unless they vote it down, an officer can adopt it from %s until %s"
+                                .formatted(
+                                        proposed.poll(),
+                                        of(proposed.bylaws()),
+                                        Words.time(proposed.dueMillis()),
+                                        Words.time(proposed.lapsesMillis()))));
+        if (constitution.isContestedAt(timeMillis)) {
             lines.add(
                     "has had an ELECTION called. Unless that is lost or seated already, it can replace the officers until "
                             + Words.time(constitution.busyUntilMillis()));
@@ -68,6 +78,11 @@ public final class PollWords {
 
     private static String of(Slate slate) {
         return AccessWords.of(slate.board()) + ", for the treasury " + AccountName.of(slate.treasury());
+    }
+
+    private static String of(Amendment amendment) {
+        return "an AMENDMENT: the treasury " + AccountName.of(amendment.treasury()) + " is to " + of(amendment.bylaws())
+                + ", unless more vote against than for";
     }
 
     public static String of(long number, Roll roll) {
@@ -82,6 +97,7 @@ public final class PollWords {
                         number,
                         poll.election()
                                 .map(contest -> "an ELECTION of " + of(contest.slate()))
+                                .or(() -> poll.amendment().map(PollWords::of))
                                 .orElse("a question: \""
                                         + Words.harmless(poll.question().text()) + "\""),
                         standing(poll, timeMillis));
@@ -91,8 +107,12 @@ public final class PollWords {
         if (poll.isOpenAt(timeMillis)) {
             return "Open until " + Words.time(poll.closesMillis()) + ", so the tally is NOT final.";
         }
-        return "Closed " + (poll.closesMillis() == poll.announcedMillis() ? "at " : "no earlier than ")
-                + Words.time(poll.announcedMillis())
+        String closed = "Closed " + (poll.closesMillis() == poll.announcedMillis() ? "at " : "no earlier than ")
+                + Words.time(poll.announcedMillis());
+        if (poll.amendment().isPresent()) {
+            return closed + (poll.isVotedDownAt(timeMillis) ? ". It was voted down." : ". It was not voted down.");
+        }
+        return closed
                 + (poll.hasQuorum() ? ", with its quorum." : ", WITHOUT its quorum.")
                 + (poll.election().isEmpty()
                         ? ""

@@ -308,6 +308,10 @@ public final class Words {
             return of(outcome);
         }
         long number = outcome.created().getAsLong();
+        if (action.operation() instanceof Operation.AdoptBylaws) {
+            return "not yet, because the voters are asked in poll " + number
+                    + ". Unless they vote it down, an officer adopts it by the same command, at the time that 'commons account' shows";
+        }
         return of(outcome) + ", as "
                 + switch (action.operation().kind().creates()) {
                     case SPACE -> "space " + number;

@@ -27,14 +27,20 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.poll.PollKey;
+import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.records.RecordWrite;
+import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.host.AdmissionPolicy;
@@ -180,6 +186,47 @@ class PrivateDoorTest {
         leaving.id().encode(guess);
 
         assertThat(node.ledger.read(salt).open(salt).orElseThrow()).isNotEqualTo(Hash.of(guess));
+    }
+
+    @Test
+    void noModeratorCanHideAnElectionAndItsVotersSeeNothingElseOfTheSpace() {
+        done(ANN, new Operation.CreateSpace("back room", false));
+        var secret = new RecordWrite.Put(
+                "k", SpaceRecord.ABSENT, new SpaceRecord.Content("a secret".getBytes(UTF_8), 0, false));
+        done(ANN, new WriteRecords(1, List.of(secret), Optional.empty(), OptionalLong.empty()));
+        done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(ANN, BEN, CAI), true));
+        long closesMillis = node.ledger.applied().timeMillis() + 3_600_000;
+        done(ANN, new Operation.OpenPoll(1, 0, Question.OF_ELECTION, 1, closesMillis));
+        done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(ANN, BEN), true));
+        SigningKey bens = SigningKey.generate();
+        done(BEN, new Operation.RotateKey(NewKey.forRotation(bens, BEN)));
+        var officers = List.of(new Board.Trustee(ANN, KEY.publicKey()), new Board.Trustee(BEN, bens.publicKey()));
+        done(EVE, new Operation.Vote(EVE, new Motion.Appoint(Board.ofOfficers(officers, 2))));
+        List<Query<?>> own = List.of(
+                new Query.OfEntry<>(Sorts.POLLS, 1, 1L), new Query.OfEntry<>(Sorts.BALLOTS, 1, new PollKey(1, CAI)));
+        List<Query<?>> lists = List.of(
+                new Query.OfEntry<>(Sorts.POLL_COUNT, 1, true),
+                new Query.OfEntries<>(Sorts.POLLS, 1, 0L, 99),
+                new Query.OfEntries<>(Sorts.BYLAWS, 1, 0L, 99),
+                new Query.OfEntries<>(Sorts.BALLOTS, 1, new PollKey(0, 0), 99));
+        lists.forEach(query -> assertForbidden(clientOf(BEN, bens).read(query, 0)));
+        var bylaws = new Operation.AdoptBylaws(EVE, Optional.of(new Bylaws(1, 2, 2, 60)));
+        node.order(List.of(Action.sign(node.network, BEN, bens, 99, bylaws)));
+        done(ANN, bylaws);
+
+        own.forEach(query -> clientOf(CAI, KEY).read(query, 0).join());
+        lists.forEach(query -> assertForbidden(clientOf(CAI, KEY).read(query, 0)));
+        own.forEach(query -> assertForbidden(clientOf(DEE, KEY).read(query, 0)));
+        assertForbidden(clientOf(BEN, bens).read(new Query.OfEntries<>(Sorts.RECORDS, 1, "", 9), 0));
+        assertForbidden(clientOf(BEN, bens).read(new Query.OfEntries<>(Sorts.MEMBERS, 1, 0L, 9), 0));
+        var salt = new Query.OfEntry<>(Sorts.SALT, 1, true);
+        String ofMembers =
+                new String(node.ledger.read(salt).open(salt).orElseThrow().bytes(), ISO_8859_1);
+        for (Query<?> query : Stream.concat(own.stream(), lists.stream()).toList()) {
+            clientOf(BEN, bens).read(query, 0).join();
+            assertThat(new String(node.ledger.read(query).proof().body(), ISO_8859_1))
+                    .doesNotContain("a secret", ofMembers);
+        }
     }
 
     @Test

@@ -182,6 +182,7 @@ public sealed interface Operation
                 DrawRoll.KIND,
                 OpenPoll.KIND,
                 CastBallot.KIND,
+                CastBallot.REPLACING,
                 CallElection.KIND,
                 SeatBoard.KIND,
                 ClearPoll.KIND,

@@ -80,27 +80,47 @@ public sealed interface PollOperations permits Operation {
         }
     }
 
-    /** @param roll the poll's, so that a node can fetch the voter's page of it ahead */
-    record CastBallot(long space, long poll, long roll, List<Integer> choices) implements InPolls {
-        static final Kind KIND = new Kind(
-                122,
-                in -> new CastBallot(in.varint(), in.varint(), in.varint(), BallotPaper.decodeChoices(in)),
-                Funding.ESSENTIAL,
-                Retry.SETS,
-                Creates.NOTHING);
+    /**
+     * @param roll the poll's, so that a node can fetch the voter's page of it ahead
+     * @param replaces the {@linkplain BallotPaper#mark mark} of the voter's ballot, if there is one
+     */
+    record CastBallot(long space, long poll, long roll, List<Integer> choices, OptionalLong replaces)
+            implements InPolls {
+        static final Kind KIND = new Kind(122, in -> decode(in, false), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+        static final Kind REPLACING =
+                new Kind(128, in -> decode(in, true), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
 
         public CastBallot {
             require(ascend(choices), "a ballot's choices ascend, and none comes twice");
         }
 
+        /** A voter's first. */
+        public CastBallot(long space, long poll, long roll, List<Integer> choices) {
+            this(space, poll, roll, choices, OptionalLong.empty());
+        }
+
+        public CastBallot replacing(BallotPaper earlier) {
+            return new CastBallot(space, poll, roll, choices, OptionalLong.of(earlier.mark()));
+        }
+
+        private static CastBallot decode(Decoder in, boolean isReplacing) {
+            return new CastBallot(
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    BallotPaper.decodeChoices(in),
+                    isReplacing ? OptionalLong.of(in.fixed64()) : OptionalLong.empty());
+        }
+
         @Override
         public Kind kind() {
-            return KIND;
+            return replaces.isPresent() ? REPLACING : KIND;
         }
 
         @Override
         public void encodeFields(Encoder out) {
             BallotPaper.encodeChoices(choices, out.varint(space).varint(poll).varint(roll));
+            replaces.ifPresent(out::fixed64);
         }
     }
 
@@ -166,14 +186,19 @@ public sealed interface PollOperations permits Operation {
         }
     }
 
-    /** An officer approves a treasury's bylaws, or their end. The approvals before the quorum's get the verdict <em>approved</em>. */
+    /**
+     * An officer approves a treasury's bylaws, or their end. It is <em>done</em> only once they are in force, and <em>approved</em> before.
+     *
+     * <p>A quorum of officers adopts the first bylaws. After that it can only open a poll of the present roll, whose number the outcome
+     * gives. Unless that votes the amendment down, any officer then adopts it by the same operation.
+     */
     record AdoptBylaws(long treasury, Optional<Bylaws> bylaws) implements Operation {
         static final Kind KIND = new Kind(
                 126,
                 in -> new AdoptBylaws(in.varint(), Bylaws.decodeIfAny(in)),
                 Funding.PERSONAL,
                 Retry.SETS,
-                Creates.NOTHING);
+                Creates.POLL);
 
         @Override
         public Subject subject(long signer) {

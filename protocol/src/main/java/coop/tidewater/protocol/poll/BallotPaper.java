@@ -1,7 +1,5 @@
 package coop.tidewater.protocol.poll;
 
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
@@ -10,14 +8,9 @@ import java.util.List;
  * One voter's ballot.
  *
  * @param choices places among the options, ascending. With none the voter abstains, and counts for the quorum
- * @param keyMark of the key that cast it
+ * @param mark what another ballot must name to replace this one. So no node can hold a ballot back and have it undo a later one
  */
-public record BallotPaper(List<Integer> choices, long keyMark) {
-    /** A key that has left may have been a thief's, so the account may then cast another in its place. */
-    public boolean binds(Access voter) {
-        return voter.keys().stream().anyMatch(key -> Account.markOf(key) == keyMark);
-    }
-
+public record BallotPaper(List<Integer> choices, long mark) {
     public static List<Integer> decodeChoices(Decoder in) {
         return in.list(Question.MAX_OPTIONS, from -> from.varint(Question.MAX_OPTIONS - 1));
     }
@@ -31,6 +24,6 @@ public record BallotPaper(List<Integer> choices, long keyMark) {
     }
 
     public void encode(Encoder out) {
-        encodeChoices(choices, out).fixed64(keyMark);
+        encodeChoices(choices, out).fixed64(mark);
     }
 }

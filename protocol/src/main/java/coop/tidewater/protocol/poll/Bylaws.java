@@ -8,7 +8,8 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Who elects a treasury's officers. The roll is one that its officers have seen, so no steward can add a voter to it.
+ * Who elects a treasury's officers. The roll is one that its officers have seen, so no steward can add a voter to it. Nor can the officers,
+ * against the will of those who are on it: see {@link Amendment}.
  *
  * @param quorum how many ballots an election needs
  * @param seconds how long one is open
@@ -21,11 +22,11 @@ public record Bylaws(long space, long roll, long quorum, long seconds) {
         require(seconds >= 1 && seconds <= MAX_LENGTH.toSeconds(), "an election lasts from a second to 90 days");
     }
 
-    static Bylaws decode(Decoder in) {
+    public static Bylaws decode(Decoder in) {
         return new Bylaws(in.varint(), in.varint(), in.varint(), in.varint());
     }
 
-    void encode(Encoder out) {
+    public void encode(Encoder out) {
         out.varint(space).varint(roll).varint(quorum).varint(seconds);
     }
 

@@ -3,6 +3,7 @@ package coop.tidewater.protocol.poll;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.state.HasDeadlines;
+import coop.tidewater.protocol.wire.Codec;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Duration;
@@ -28,20 +29,34 @@ public record Poll(
         long quorum,
         long closesMillis,
         Optional<Contest> election,
+        Optional<Amendment> amendment,
         Count count,
         long announcedMillis)
         implements HasDeadlines<Poll> {
     /** The longest that a question is open. */
     public static final Duration MAX_LENGTH = Duration.ofDays(366);
 
-    /** For so long after it closes, an election that is won can be seated. */
+    /** For so long after it closes, an election that is won can be seated, or an amendment adopted. */
     public static final Duration SEATING = Duration.ofDays(14);
 
     /** For so long after it closes, nobody can clear its ballots from the state. */
     public static final Duration KEPT = Duration.ofDays(400);
 
-    /** What an election decides, and the treasury's {@link Constitution} when it was called. */
-    public record Contest(Slate slate, Bylaws bylaws, long term) {}
+    /**
+     * What an election decides, and the treasury's {@link Constitution} when it was called.
+     *
+     * @param turn 0 if it was called before version 4
+     */
+    public record Contest(Slate slate, Bylaws bylaws, long term, long turn) {}
+
+    /** What version 4 has added. It comes last, and is left out if it says nothing. */
+    record Additions(long announcedMillis, long turn, Optional<Amendment> amendment) {
+        private static final Codec<Additions> CODEC = Codec.of(Additions.class);
+
+        static Additions none(long closesMillis) {
+            return new Additions(closesMillis, 0, Optional.empty());
+        }
+    }
 
     /**
      * @param votes for each option
@@ -69,6 +84,11 @@ public record Poll(
                 && 2 * count.votes.getFirst() > count.ballots;
     }
 
+    /** An amendment needs no quorum, so that a roll whose voters have gone can still be replaced. */
+    public boolean isVotedDownAt(long timeMillis) {
+        return amendment.isPresent() && !isOpenAt(timeMillis) && count.votes.getLast() > count.votes.getFirst();
+    }
+
     public long seatingEndsMillis() {
         return closesMillis + SEATING.toMillis();
     }
@@ -89,13 +109,23 @@ public record Poll(
     }
 
     private Poll with(Count changed) {
-        return new Poll(convener, roll, voters, question, quorum, closesMillis, election, changed, announcedMillis);
+        return new Poll(
+                convener, roll, voters, question, quorum, closesMillis, election, amendment, changed, announcedMillis);
     }
 
     @Override
     public Poll putOff(long millis) {
         return new Poll(
-                convener, roll, voters, question, quorum, closesMillis + millis, election, count, announcedMillis);
+                convener,
+                roll,
+                voters,
+                question,
+                quorum,
+                closesMillis + millis,
+                election,
+                amendment,
+                count,
+                announcedMillis);
     }
 
     public static Poll decode(Decoder in) {
@@ -106,15 +136,24 @@ public record Poll(
         long quorum = in.varint();
         long closesMillis = in.varint();
         Optional<Contest> election = in.flag()
-                ? Optional.of(new Contest(Slate.decode(in), Bylaws.decode(in), in.varint()))
+                ? Optional.of(new Contest(Slate.decode(in), Bylaws.decode(in), in.varint(), 0))
                 : Optional.empty();
         var count = new Count(in.varint(), in.list(Question.MAX_OPTIONS, Decoder::varint), in.flag());
-        long announcedMillis = closesMillis;
-        if (in.remaining() > 0) {
-            announcedMillis = in.varint();
-            require(announcedMillis != closesMillis, "a poll is padded");
-        }
-        return new Poll(convener, roll, voters, question, quorum, closesMillis, election, count, announcedMillis);
+        boolean hasAdditions = in.remaining() > 0;
+        Additions added = hasAdditions ? Additions.CODEC.decode(in) : Additions.none(closesMillis);
+        require(hasAdditions != added.equals(Additions.none(closesMillis)), "a poll is padded");
+        require(added.turn == 0 || election.isPresent(), "only an election has a turn");
+        return new Poll(
+                convener,
+                roll,
+                voters,
+                question,
+                quorum,
+                closesMillis,
+                election.map(contest -> new Contest(contest.slate, contest.bylaws, contest.term, added.turn)),
+                added.amendment,
+                count,
+                added.announcedMillis);
     }
 
     public void encode(Encoder out) {
@@ -128,8 +167,9 @@ public record Poll(
         out.varint(count.ballots)
                 .list(count.votes, (votes, into) -> into.varint(votes))
                 .flag(count.isClearing);
-        if (announcedMillis != closesMillis) {
-            out.varint(announcedMillis);
+        var added = new Additions(announcedMillis, election.map(Contest::turn).orElse(0L), amendment);
+        if (!added.equals(Additions.none(closesMillis))) {
+            Additions.CODEC.encode(added, out);
         }
     }
 }

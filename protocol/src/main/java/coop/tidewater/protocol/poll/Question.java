@@ -19,6 +19,9 @@ public record Question(String text, List<String> options, int mostChoices) {
     public static final Question OF_ELECTION =
             new Question("Shall these be the officers?", List.of("For", "Against"), 1);
 
+    public static final Question OF_AMENDMENT =
+            new Question("Shall the bylaws be changed?", List.of("For", "Against"), 1);
+
     public Question {
         require(fits(text, MAX_TEXT_BYTES), "a question has 1 to 1,000 bytes");
         require(

@@ -114,6 +114,14 @@ public final class Sorts {
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
 
+    /**
+     * One entry each, in a space by invitation that has rolls. Each is too long to share a page, and between them lie only the sorts of polls.
+     * So those can be proved to a voter who is not in the space.
+     */
+    public static final Sort<Boolean, Fence> BEFORE_POLLS = fence(63);
+
+    public static final Sort<Boolean, Fence> AFTER_POLLS = fence(71);
+
     /** One entry: how many rolls and polls the space has had. No number is given twice. */
     public static final Sort<Boolean, Long> POLL_COUNT =
             new Sort<>(64, Owner.Kind.SPACE, Format.NOTHING, Format.NUMBER);
@@ -176,6 +184,8 @@ public final class Sorts {
             LISTINGS,
             INVITED,
             SALT,
+            BEFORE_POLLS,
+            AFTER_POLLS,
             POLL_COUNT,
             ROLLS,
             POLLS,
@@ -213,6 +223,16 @@ public final class Sorts {
 
     private static Sort<ClaimKey, Long> ofMonths(int tag) {
         return new Sort<>(tag, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
+    }
+
+    public static boolean isOfPolls(Sort<?, ?> sort) {
+        return sort.ownerKind() == Owner.Kind.SPACE
+                && sort.tag() > BEFORE_POLLS.tag()
+                && sort.tag() < AFTER_POLLS.tag();
+    }
+
+    private static Sort<Boolean, Fence> fence(int tag) {
+        return new Sort<>(tag, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Fence::decode, Fence::encode));
     }
 
     private static <V> Sort<PollKey, V> ofPolls(int tag, Format<V> values) {

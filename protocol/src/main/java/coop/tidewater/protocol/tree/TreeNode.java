@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A page of an {@link OwnerTree} that has been read or made, with those of its children that have. Where pages split is a rule of the ledger. */
 final class TreeNode {
     /** Each change writes a page of each level again, so they are small. */
-    private static final int FULL_BYTES = 1 << 10;
+    static final int FULL_BYTES = 1 << 10;
 
     private static final int THIN_BYTES = FULL_BYTES / 4;
     private static final int UNNUMBERED = -1;

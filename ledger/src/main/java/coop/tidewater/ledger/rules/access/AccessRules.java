@@ -9,6 +9,7 @@ import coop.tidewater.ledger.rules.payments.EndedRents;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -132,7 +133,21 @@ public final class AccessRules {
         if (motion instanceof Motion.Grant(Mandate.Monthly rent) && (isClosed(rent.recipient()) || isClosed(ward))) {
             return Verdict.ACCOUNT_CLOSED;
         }
-        return change(signer, ward, voter -> withoutBackdating(ward, voter.vote(ward, motion)));
+        return change(
+                signer, ward, voter -> withoutEscape(ward, motion, withoutBackdating(ward, voter.vote(ward, motion))));
+    }
+
+    /** Officers cannot be rid of their voters by ceasing to be a treasury. */
+    private Voter.Result withoutEscape(long ward, Motion motion, Voter.Result result) {
+        boolean escapes = result.verdict() == Verdict.DONE
+                && motion instanceof Motion.Appoint(Board board)
+                && !board.areOfficers()
+                && electorate.accessOf(ward).board().areOfficers()
+                && trees.of(Sorts.CONSTITUTION, ward)
+                        .get(true)
+                        .flatMap(Constitution::bylaws)
+                        .isPresent();
+        return escapes ? new Voter.Result(Verdict.BYLAWS_STAND, result.access()) : result;
     }
 
     private boolean isClosed(long account) {
@@ -215,7 +230,7 @@ public final class AccessRules {
     }
 
     /** The same for one whose room is seen to, and which is never refused. */
-    Verdict storePrepaid(long number, Access access) {
+    public Verdict storePrepaid(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
         long moreBytes = growthOf(number, account, access);
         Account changed = account.withAccess(access);

@@ -7,14 +7,15 @@ import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.poll.Amendment;
 import coop.tidewater.protocol.poll.BallotPaper;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.Roll;
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Opening polls, counting ballots, and clearing both. */
 public record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMillis) {
@@ -26,31 +27,49 @@ public record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMilli
         long lengthMillis = asked.closesMillis() - timeMillis;
         return asked.quorum() > roll.size() || lengthMillis <= 0 || lengthMillis > Poll.MAX_LENGTH.toMillis()
                 ? Outcome.of(Verdict.UNFIT_POLL)
-                : add(convener, asked, Optional.empty());
+                : add(asked.space(), pollOf(convener, asked, Optional.empty(), Optional.empty()));
     }
 
     /** For terms that are known to fit a fixed roll. */
-    public Outcome add(long convener, Operation.OpenPoll terms, Optional<Poll.Contest> election) {
-        long space = terms.space();
-        long voters =
-                rolls.find(space, terms.roll(), Roll.Stage.FIXED).orElseThrow().size();
-        var poll = new Poll(
+    Poll pollOf(
+            long convener, Operation.OpenPoll terms, Optional<Poll.Contest> election, Optional<Amendment> amendment) {
+        return new Poll(
                 convener,
                 terms.roll(),
-                voters,
+                rolls.find(terms.space(), terms.roll(), Roll.Stage.FIXED)
+                        .orElseThrow()
+                        .size(),
                 terms.question(),
                 terms.quorum(),
                 terms.closesMillis(),
                 election,
+                amendment,
                 Poll.Count.noneFor(terms.question()),
                 terms.closesMillis());
-        if (!meter.tryToHold(convener, Prices.of(poll))) {
+    }
+
+    Optional<Poll> find(long space, long number) {
+        return trees.of(Sorts.POLLS, space).get(number);
+    }
+
+    Outcome add(long space, Poll poll) {
+        if (!meter.tryToHold(poll.convener(), Prices.of(poll))) {
             return Outcome.of(Verdict.OVER_BUDGET);
         }
+        return Outcome.creating(put(space, poll));
+    }
+
+    /** For a convener whose room is seen to. */
+    long addPrepaid(long space, Poll poll) {
+        meter.hold(poll.convener(), Prices.of(poll));
+        return put(space, poll);
+    }
+
+    private long put(long space, Poll poll) {
         long number = rolls.takeNumber(space);
         trees.of(Sorts.POLLS, space).put(number, poll);
         rolls.addUses(space, poll.roll(), 1);
-        return Outcome.creating(number);
+        return number;
     }
 
     Verdict cast(ActingAccount voter, Operation.CastBallot ballot) {
@@ -72,11 +91,11 @@ public record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMilli
         Entries<PollKey, BallotPaper> ballots = trees.of(Sorts.BALLOTS, ballot.space());
         var key = new PollKey(ballot.poll(), voter.number());
         Optional<BallotPaper> earlier = ballots.get(key);
-        if (earlier.filter(paper -> paper.binds(voter.account().accessAt(timeMillis)))
-                .isPresent()) {
+        if (earlier.isPresent()
+                && !ballot.replaces().equals(OptionalLong.of(earlier.get().mark()))) {
             return Verdict.ALREADY_VOTED;
         }
-        var paper = new BallotPaper(ballot.choices(), Account.markOf(voter.key()));
+        var paper = new BallotPaper(ballot.choices(), voter.actionId().first());
         ballots.put(key, paper);
         polls.put(
                 ballot.poll(),

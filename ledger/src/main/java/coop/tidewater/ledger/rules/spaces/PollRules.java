@@ -4,7 +4,6 @@ import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.access.AccessRules;
-import coop.tidewater.ledger.rules.access.ElectionRules;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.action.Operation;
@@ -20,6 +19,7 @@ public final class PollRules {
     private final Memberships members;
     private final RollRules rolls;
     private final PollBook polls;
+    private final BylawsRules bylaws;
     private final ElectionRules elections;
 
     public PollRules(
@@ -28,7 +28,9 @@ public final class PollRules {
         this.members = members;
         this.rolls = new RollRules(records, trees, meter, electorate.timeMillis());
         this.polls = new PollBook(trees, meter, rolls, electorate.timeMillis());
-        this.elections = new ElectionRules(records, trees, meter, members, rolls, polls, access, electorate);
+        var constitutions = new ConstitutionBook(records, trees, meter, rolls, electorate.timeMillis());
+        this.bylaws = new BylawsRules(records, meter, members, rolls, polls, constitutions, access, electorate);
+        this.elections = new ElectionRules(trees, rolls, polls, constitutions, access, electorate);
     }
 
     public Outcome perform(ActingAccount signer, Operation.InPolls operation) {
@@ -51,8 +53,8 @@ public final class PollRules {
         };
     }
 
-    public Verdict adopt(ActingAccount officer, Operation.AdoptBylaws asked) {
-        return elections.adopt(officer, asked.treasury(), asked.bylaws());
+    public Outcome adopt(ActingAccount officer, Operation.AdoptBylaws asked) {
+        return bylaws.adopt(officer, asked.treasury(), asked.bylaws());
     }
 
     private Outcome asMember(ActingAccount signer, long space, Supplier<Outcome> rule) {

@@ -73,13 +73,13 @@ public final class PollTouches {
         };
     }
 
-    /** Twice, since the old bylaws have as many places as the new. */
+    /** The present bylaws have as many places as the new, and an amendment's poll besides. */
     public static Stream<Touch> of(long officer, Operation.AdoptBylaws asked) {
         long space = asked.bylaws().map(Bylaws::space).orElse(0L);
         long roll = asked.bylaws().map(Bylaws::roll).orElse(0L);
         return Stream.concat(
                 Stream.of(at(Sorts.VOTERS, space, RollPage.keyOf(roll, officer)), at(Sorts.MORE_ROLES, officer, true)),
-                Stream.concat(ofBylaws(asked.treasury(), space, roll), ofBylaws(asked.treasury(), space, roll)));
+                andFurther(6, space, ofBylaws(asked.treasury(), space, roll)).stream());
     }
 
     private static Stream<Touch> ofBylaws(long treasury, long space, long roll) {

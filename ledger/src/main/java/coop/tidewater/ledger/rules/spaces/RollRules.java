@@ -16,6 +16,7 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.tree.Entries;
+import coop.tidewater.protocol.tree.Fence;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,7 +127,16 @@ public record RollRules(Records records, Trees trees, Meter meter, long timeMill
         rolls.put(number, rolls.get(number).orElseThrow().usedBy(more));
     }
 
+    /** It goes with each new roll or poll. The space's own price covers it. */
+    void fenceOff(long space) {
+        if (!records.spaces().get(space).orElseThrow().open()) {
+            trees.of(Sorts.BEFORE_POLLS, space).put(true, new Fence());
+            trees.of(Sorts.AFTER_POLLS, space).put(true, new Fence());
+        }
+    }
+
     long takeNumber(long space) {
+        fenceOff(space);
         long number = nextNumber(space);
         trees.of(Sorts.POLL_COUNT, space).put(true, number + 1);
         return number;

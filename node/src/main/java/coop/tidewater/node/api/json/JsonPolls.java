@@ -13,6 +13,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -65,16 +66,19 @@ final class JsonPolls {
             case BallotPaper ballot ->
                 Json.object()
                         .put("account", AccountName.of(((PollKey) key).account()))
+                        .put("mark", HexFormat.of().toHexDigits(ballot.mark()))
                         .set("choices", Json.array(ballot.choices(), JsonNodeFactory.instance::numberNode));
-            default -> {
-                Bylaws bylaws = ((Constitution) value).bylaws().orElseThrow();
-                yield Json.object()
-                        .put("treasury", AccountName.of((Long) key))
-                        .put("roll", bylaws.roll())
-                        .put("quorum", bylaws.quorum())
-                        .put("seconds", bylaws.seconds());
-            }
+            default -> bylaws((Long) key, ((Constitution) value).bylaws());
         };
+    }
+
+    private static ObjectNode bylaws(long treasury, Optional<Bylaws> bylaws) {
+        ObjectNode json = Json.object().put("treasury", AccountName.of(treasury));
+        bylaws.ifPresent(given -> json.put("space", given.space())
+                .put("roll", given.roll())
+                .put("quorum", given.quorum())
+                .put("seconds", given.seconds()));
+        return json;
     }
 
     private static ObjectNode poll(long number, Poll poll) {
@@ -101,6 +105,7 @@ final class JsonPolls {
                                         "officers",
                                         names(slate.board().trustees().stream().map(Board.Trustee::account)))
                                 .put("deciding", slate.board().quorum())));
+        poll.amendment().ifPresent(asked -> json.set("amendment", bylaws(asked.treasury(), asked.bylaws())));
         return json;
     }
 

@@ -66,6 +66,10 @@ public final class Permissions {
                         || isBeingGiven(account, pass.key());
             case Audience.Owners(long account) -> isKept(pass) && owns(pass.account(), account);
             case Audience.InSpace(long space) -> isKept(pass) && sees(pass.account(), space);
+            case Audience.Voters voters ->
+                isKept(pass)
+                        && (sees(pass.account(), voters.space())
+                                || new RollReader(ledger, voters.space()).admits(pass.account(), voters.poll()));
             case Audience.AnyOf(List<Audience> audiences) -> audiences.stream().anyMatch(each -> belongs(pass, each));
         };
     }
