@@ -136,7 +136,12 @@ public final class AccessRules {
             return Verdict.ACCOUNT_CLOSED;
         }
         return change(
-                signer, ward, voter -> withoutEscape(ward, motion, withoutBackdating(ward, voter.vote(ward, motion))));
+                signer,
+                ward,
+                voter -> withoutEscape(
+                        ward,
+                        motion,
+                        withoutSettledMonths(ward, motion, withoutBackdating(ward, voter.vote(ward, motion)))));
     }
 
     /** Officers cannot be rid of their voters by ceasing to be a treasury. */
@@ -172,7 +177,15 @@ public final class AccessRules {
                 .reduce(Months.earliestAt(electorate.timeMillis()), Math::min));
     }
 
-    /** It would owe that month again. */
+    /** A rent that would owe a settled month again is refused. */
+    private Voter.Result withoutSettledMonths(long ward, Motion motion, Voter.Result result) {
+        return result.verdict() == Verdict.DONE
+                        && motion instanceof Motion.Grant(Mandate.Monthly rent)
+                        && hasASettledMonth(ward, rent)
+                ? new Voter.Result(Verdict.NOT_DUE, result.access())
+                : result;
+    }
+
     private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
         long firstMonth = asGranted(rent, electorate.accessOf(payer)).nextMonth();
         return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth)
