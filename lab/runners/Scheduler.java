@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
 /** Runs jobs from one queue, the longest first, and as many at once as the machine holds. Journal v4-ci has the reasons. */
 final class Scheduler {
     /** Jobs that run against the clock get the first call on the cores, and so must never want them all. */
-    private static final double REAL_TIME_CORES = 0.85 * Machine.CORES;
+    private static final double REAL_TIME_CORES = 0.95 * Machine.CORES;
 
     /** Nodes work in bursts, so each such job counts for this much more than its mean. */
     private static final double BURST_CORES = 0.5;

@@ -10,7 +10,7 @@ final class Stages {
 
     private static final String MAVEN = "mvn --batch-mode --no-transfer-progress --quiet --threads 3";
     private static final String QUICK_NODES = "JDK_JAVA_OPTIONS=" + Run.QUICK_COMPILER + " ";
-    private static final int BROWSER_WORKERS = Math.clamp(Machine.CORES / 8, 1, 4);
+    private static final int BROWSER_WORKERS = Math.clamp(Machine.CORES / 5, 1, 6);
 
     /** The scripts have limits of their own, and on two cores a simulation takes long. */
     private static final Duration LIMIT = Duration.ofHours(3);

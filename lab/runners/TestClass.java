@@ -86,7 +86,7 @@ record TestClass(Path file) {
     /** The names of the tests that can run apart from each other. It may miss some. */
     List<String> independentMethods() {
         String source = Sources.read(file);
-        return source.contains("@TestMethodOrder") || source.contains("@BeforeAll")
+        return source.contains("@TestMethodOrder")
                 ? List.of()
                 : TEST_METHOD
                         .matcher(source)

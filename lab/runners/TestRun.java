@@ -67,7 +67,7 @@ record TestRun(Run run, Map<String, Double> secondsByClass) {
     static Job.Cost costOf(Job.Kind kind, Times.Time time) {
         return kind == Job.Kind.COMPUTING
                 ? new Job.Cost(time.seconds(), Math.clamp(time.cores(), 1, 4), 1.2)
-                : new Job.Cost(time.seconds(), Math.max(0.5, time.cores()), 1.5);
+                : new Job.Cost(time.seconds(), Math.max(0.7, time.cores()), 1.5);
     }
 
     static String classPathOf(Path module) {

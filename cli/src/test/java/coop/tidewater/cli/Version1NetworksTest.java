@@ -101,6 +101,7 @@ class Version1NetworksTest {
         for (int id : List.of(0, 3)) {
             try (LedgerClient ofOne =
                     clientOf(List.of(old.wallet().network().nodes().get(id)))) {
+                awaitNewBlock(ofOne);
                 old.assertPostsAreThoseOf(post -> read(ofOne, new Query.OfPost(post)));
                 old.assertKeysAreThoseOf(account -> read(ofOne, new Query.OfAccount(account)));
                 old.assertStatementsBeginAsIn(account ->
@@ -269,11 +270,15 @@ class Version1NetworksTest {
         }
         client = clientOf(old.wallet().network().nodes());
         running.push(client);
-        while (client.readNewest(new Query.OfGovernance()).join().block().timeMillis()
-                < LONG_AFTERWARDS.toEpochMilli()) {
+        awaitNewBlock(client);
+        assertThat(read(client, new Query.OfGovernance()).roster().version()).isEqualTo(Version.SECOND);
+    }
+
+    /** Until then a node has only the fixture's blocks, and a read rightly fails as outdated. */
+    private static void awaitNewBlock(LedgerClient from) throws InterruptedException {
+        while (from.readNewest(new Query.OfGovernance()).join().block().timeMillis() < LONG_AFTERWARDS.toEpochMilli()) {
             Thread.sleep(50);
         }
-        assertThat(read(client, new Query.OfGovernance()).roster().version()).isEqualTo(Version.SECOND);
     }
 
     private LedgerClient clientOf(List<Endpoint> nodes) {
