@@ -9,7 +9,13 @@ final class Stages {
     private static final String NPM = "npm";
 
     private static final String MAVEN = "mvn --batch-mode --no-transfer-progress --quiet --threads 3";
-    private static final String QUICK_NODES = "JDK_JAVA_OPTIONS=" + Run.QUICK_COMPILER + " ";
+
+    /**
+     * A node with a heap of 1 GB, as 'commons up' gives it, warms itself up for a peak, which costs more than most tests. The
+     * release's check and the Java tests start such nodes. This variable overrides the command line.
+     */
+    private static final String QUICK_NODES = "_JAVA_OPTIONS='-Xmx1000m " + Run.QUICK_COMPILER + "' ";
+
     private static final int BROWSER_WORKERS = Math.clamp(Machine.CORES / 5, 1, 6);
 
     /** The scripts have limits of their own, and on two cores a simulation takes long. */
