@@ -2,7 +2,7 @@
 
 **Found by** reading the manual. On a real PostgreSQL, an erased text was in the table's file, in the write-ahead log, and in the planner's statistics, which nobody had thought of.
 
-**Fix, for the table.** An erasure leaves a mark in its transaction. The mirror then runs `vacuum (full, analyze) posts`, since a plain vacuum frees a row's room without overwriting it. A new database keeps no statistics of texts.
+**Fix, for the table.** An erasure leaves a mark in its transaction. The mirror then runs `vacuum (full, analyze) posts`, since a plain vacuum frees a row's room without overwriting it. A new database keeps no statistics of texts, and [nor does an old one](v4-samples-of-erased-texts.md).
 
 **Cost.** The table is copied, and its readers and the mirror wait. Any member can erase, so a running mirror does that at most once an hour. It gives up after a second's wait for the lock, or a minute's work, and the mark then stays.
 

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A co-op's mirror of a private network. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
@@ -86,6 +88,45 @@ class MirrorTest {
     @ExpectedToFail(value = "bug-k-94: no client can overwrite the server's log", withExceptions = AssertionError.class)
     void andItsLog(@TempDir Path folder) throws Exception {
         assertThat(filesOfPostgresWithAnErasedText(folder)).isEmpty();
+    }
+
+    /** The mirror's user owns the database, and is a superuser only where somebody's view is in the way. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, false", "3, true"})
+    @Tag("long")
+    void norDoesItStayAmongTheSamplesOfAnOlderMirror(int version, boolean hasView, @TempDir Path folder)
+            throws Exception {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder, true);
+                var admin = new Database(DatabaseAddress.parse(server.address()))) {
+            admin.run("create role books login" + (hasView ? " superuser" : ""));
+            admin.run("alter database postgres owner to books");
+            admin.run("grant create on schema public to books");
+            admin.commit();
+            String once = command(new MirroredTables(server.address().replace("=mirror", "=books"))) + " --once";
+            network.succeeds("space post 0 kept --as alice");
+            network.succeeds("space post 0 regretted --as alice");
+            network.succeeds(once);
+            if (version == 2) {
+                admin.run("drop table webhooks");
+                admin.run("alter table accounts drop column left_before");
+            }
+            if (hasView) {
+                admin.run("create view notices as select text from posts");
+            }
+            admin.run("alter table posts alter column text set statistics -1");
+            admin.run("analyze posts");
+            admin.commit();
+
+            network.succeeds(once);
+            network.succeeds("space erase 1 --as alice");
+            network.succeeds(once);
+            assertThat(admin.select("select from pg_stats where tablename = 'posts' and attname = 'text'", _ -> true))
+                    .isEmpty();
+            admin.run("checkpoint");
+            admin.commit();
+            assertThat(server.filesWith("regretted")).allMatch(file -> file.startsWith("pg_wal"));
+        }
     }
 
     private static List<Path> filesOfPostgresWithAnErasedText(Path folder) throws IOException {

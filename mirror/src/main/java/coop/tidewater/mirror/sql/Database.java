@@ -1,5 +1,6 @@
 package coop.tidewater.mirror.sql;
 
+import static java.lang.System.Logger.Level.WARNING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,11 +33,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection, always in a transaction, for one thread. Every method may throw a {@link DatabaseException}. */
 public final class Database implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Database.class.getName());
     private static final int MAX_QUEUED = 10_000;
     private static final Duration REWRITE_INTERVAL = Duration.ofHours(1);
 
     /** Among the erasures, so that it outlasts a kill. */
     private static final long REWRITE_WANTED = -1;
+
+    /** Likewise: the file of the planner's statistics must be written anew too. */
+    private static final long SAMPLES_DROPPED = -2;
 
     /** Of one length, so that SQLite's texts sort as the times do. */
     private static final DateTimeFormatter TIME =
@@ -85,9 +91,6 @@ public final class Database implements AutoCloseable {
     public void completeSchema() {
         if (!hasSchema()) {
             runScript("schema.sql");
-            if (!isSqlite) {
-                run("alter table posts alter column text set statistics 0"); // Or the catalogue has samples of texts.
-            }
         }
         if (!hasTable("webhooks")) {
             runScript("version-3.sql");
@@ -97,6 +100,52 @@ public final class Database implements AutoCloseable {
                         .forEach(table -> run("alter table " + table + " replica identity full"));
             }
         }
+        if (!isSqlite) {
+            keepNoSamplesOfTexts();
+        }
+    }
+
+    /** PostgreSQL's planner keeps samples of a column's values, and those outlive an erasure. Earlier releases let it. */
+    private void keepNoSamplesOfTexts() {
+        if (hasRow(
+                "select from pg_attribute where attrelid = 'posts'::regclass and attname = 'text' and attstattarget is distinct from 0")) {
+            run("alter table posts alter column text set statistics 0");
+        }
+        if (!hasRow(
+                "select from pg_stats where schemaname = current_schema and tablename = 'posts' and attname = 'text'")) {
+            return;
+        }
+        // The first is open to the table's owner, unless somebody has made a view of the column. The second is for a
+        // superuser.
+        if (succeeds("alter table posts alter column text type text")
+                || succeeds(
+                        "delete from pg_statistic using pg_attribute"
+                                + " where starelid = attrelid and staattnum = attnum and attrelid = 'posts'::regclass and attname = 'text'")) {
+            run("insert into erasures values (?) on conflict do nothing", SAMPLES_DROPPED);
+            noteErasure();
+        } else {
+            LOG.log(
+                    WARNING,
+                    "PostgreSQL keeps samples of posts' texts, erased or not. To purge them, drop your views of posts.text for one start of the mirror");
+        }
+    }
+
+    private boolean hasRow(String query) {
+        return !select(query, _ -> true).isEmpty();
+    }
+
+    /** If it fails, the transaction goes on. */
+    private boolean succeeds(String sql) {
+        return attempt(() -> {
+            Savepoint before = connection.setSavepoint();
+            try (Statement statement = connection.createStatement()) {
+                statement.execute(sql);
+                return true;
+            } catch (SQLException _) {
+                connection.rollback(before);
+                return false;
+            }
+        });
     }
 
     private void runScript(String name) {
@@ -191,7 +240,10 @@ public final class Database implements AutoCloseable {
         nextRewriteNanos = System.nanoTime() + REWRITE_INTERVAL.toNanos();
         try {
             statement.execute("vacuum (full, analyze) posts");
-            statement.execute("delete from erasures where post = " + REWRITE_WANTED);
+            if (hasRow("select from erasures where post = " + SAMPLES_DROPPED)) {
+                statement.execute("vacuum full pg_statistic"); // It does nothing unless this user owns the database.
+            }
+            statement.execute("delete from erasures where post in (" + REWRITE_WANTED + ", " + SAMPLES_DROPPED + ")");
             return true;
         } catch (SQLException _) {
             return false; // A reader or a full disk must not stop the mirror.
