@@ -7,6 +7,15 @@ import { expectUsable, Person, PHONE } from "./person.ts";
 test.describe("with a seat to spare", () => {
   test.use({ seats: 5 });
 
+  test("a vote on a budget says what it would change", async ({ browser, network }) => {
+    await network.commons("roster", "budget", "4", "--memory", "200MB", "--as", "operator0");
+    const alice = await Person.arrive(browser, network, { key: "alice" });
+    await alice.open("Network");
+    await expect(
+      alice.page.getByText(/Give co-op 4 a new budget: memory 200.0 MB in place of [\d.]+ MB\.$/),
+    ).toBeVisible();
+  });
+
   test("from a file on disk it follows a change of roster, and checks receipts offline", async ({
     browser,
     network,

@@ -12,6 +12,7 @@ const WATCHED_MILLIS = 60_000;
 const FRESH_MILLIS = 5_000;
 const SAMPLES_AVERAGED = 10;
 const SLOW_SEATS_MILLIS = 10_000;
+const BUDGET_MILLIS = 30_000;
 const MAX_SLOW_SEATS = 20;
 const LAGGING_ROUNDS = 5;
 const PROPOSAL_LIFE_MILLIS = 30n * 86_400_000n;
@@ -66,7 +67,7 @@ export function Network({ connection }: { connection: Connection }) {
         </p>
       )}
       <Figures oldest={oldest} newest={newest} isOld={isOld} />
-      <Proposals governance={governance} now={newest.reading.time} />
+      <Proposals connection={connection} governance={governance} now={newest.reading.time} />
       <Card title="The graph">
         <p>
           Each dot is one node telling the others what it has heard. From these alone, every node works out the same
@@ -175,7 +176,28 @@ function SlowSeats({ connection: { client, once } }: { connection: Connection })
   );
 }
 
-function Proposals({ governance: { proposals, roster }, now }: { governance: Governance; now: bigint }) {
+/** A new budget is shown beside the one that it would replace, once that has been read. */
+function ProposedChange({
+  connection,
+  change,
+}: {
+  connection: Connection;
+  change: Governance["proposals"][number]["change"];
+}) {
+  const coop = change.kind === "setBudget" ? change.coop : undefined;
+  const look = async () => (coop === undefined ? undefined : (await connection.read(queries.coop(coop))).value?.budget);
+  return <strong>{changeWords(change, useWatched(look, [coop], BUDGET_MILLIS).value)}.</strong>;
+}
+
+function Proposals({
+  connection,
+  governance: { proposals, roster },
+  now,
+}: {
+  connection: Connection;
+  governance: Governance;
+  now: bigint;
+}) {
   const open = proposals.filter(({ time }) => now <= time + PROPOSAL_LIFE_MILLIS);
   if (open.length === 0) return null;
   const seats = roster.seats.length;
@@ -187,8 +209,8 @@ function Proposals({ governance: { proposals, roster }, now }: { governance: Gov
           const needed = isEarly ? Math.ceil((9 * seats) / 10) : supermajority(seats);
           return (
             <li key={number}>
-              <strong>{changeWords(change)}.</strong> Proposal {String(number)}, by co-op {String(proposerSeatId)}, has{" "}
-              {approvers.length} of the {needed} approvals that it needs
+              <ProposedChange connection={connection} change={change} /> Proposal {String(number)}, by co-op{" "}
+              {String(proposerSeatId)}, has {approvers.length} of the {needed} approvals that it needs
               {isEarly && ` before ${when(change.deadline)}`}. It lapses on {when(time + PROPOSAL_LIFE_MILLIS)}.
             </li>
           );
