@@ -2,13 +2,16 @@ package coop.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,6 +28,7 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -140,11 +144,7 @@ class DeploymentTest {
     @Test
     void overTlsTheCommandsCheckTheCertificateAndARenewalNeedsNoRestart() throws Exception {
         network.stopFirst();
-        Path certificate = certify(Duration.ofDays(3));
-        Files.writeString(
-                network.files.configFile(),
-                "tls-certificate = tls.pem\ntls-key = tls.key\n",
-                StandardOpenOption.APPEND);
+        Path certificate = enableTls();
         network.startFirst();
         int port = network.config().api().port();
         network.succeeds("connect " + network.wallet().network().id() + " https://localhost:" + port);
@@ -154,7 +154,7 @@ class DeploymentTest {
         network.succeeds("pay bob 5 --as alice");
         assertThat(network.succeeds("statement bob")).contains(",received,0-98,,5,");
         assertThat(network.fails("status --node https://127.0.0.1:" + port)).contains("alternative names");
-        network.fails("status --node 127.0.0.1:" + port);
+        assertThat(network.fails("status --node 127.0.0.1:" + port)).contains("connect again with https://");
         assertThat(network.succeeds("doctor " + network.files.configFile()))
                 .contains("it expires soon")
                 .doesNotContain("it does not answer", "start the node to have them checked");
@@ -163,6 +163,82 @@ class DeploymentTest {
         network.fails("status");
         Files.copy(certificate, network.wallet().trustedFile(), StandardCopyOption.REPLACE_EXISTING);
         network.succeeds("status");
+    }
+
+    @Test
+    void theCommandsBesideANodeChangeOverToItsTls() throws Exception {
+        Files.createSymbolicLink(network.wallet().path().resolve("node"), network.files.path());
+        network.succeeds("connect " + network.wallet().network().id() + " "
+                + network.config().api());
+        network.stopFirst();
+        enableTls();
+        network.startFirst();
+        network.succeeds("pay bob 5 --as alice");
+        assertThat(network.succeeds("status"))
+                .contains("https://" + network.config().api());
+
+        certify(Duration.ofDays(90));
+        network.succeeds("status");
+    }
+
+    @Test
+    void theManualsBackupHasAllThatANodeNeeds() throws Exception {
+        network.stopFirst();
+        enableTls();
+        Path coop = network.folder.resolve("coop0");
+        Files.createDirectories(coop.resolve("keys"));
+        Files.createDirectories(coop.resolve("founded"));
+        Files.createFile(coop.resolve("descriptor"));
+        Files.move(network.files.path(), coop.resolve("node"));
+        String backUp = Files.readAllLines(Path.of("../docs/OPERATING.md")).stream()
+                .filter(line -> line.matches("(tls_files|back_up)\\(\\).*"))
+                .collect(Collectors.joining("\n"));
+        Process shell = new ProcessBuilder("bash", "-ec", backUp + "; back_up 0; rm -r coop0; tar -xf coop0.tar")
+                .directory(network.folder.toFile())
+                .start();
+        assertThat(shell.waitFor()).isZero();
+        Files.move(coop.resolve("node"), network.files.path());
+        assertThat(network.files.path()).isDirectoryNotContaining("glob:**{.signed,data}");
+
+        network.startFirst();
+        Files.createSymbolicLink(network.wallet().path().resolve("node"), network.files.path());
+        network.succeeds("balance bob --timeout 120 --node " + network.config().api());
+
+        network.stopFirst();
+        Files.delete(network.files.path().resolve("tls.pem"));
+        assertThatThrownBy(network::startFirst).hasStackTraceContaining("tls.pem is missing");
+    }
+
+    /** To the node, a command that is slow to start looks the same. */
+    @Test
+    void aNodeIsNotCalledDeadBecauseTheFirstHandshakeTookLong() throws Exception {
+        try (var slow = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            threads.submit(() -> {
+                try (Socket _ = slow.accept();
+                        Socket client = slow.accept();
+                        var node = new Socket(
+                                InetAddress.getLoopbackAddress(),
+                                network.config().api().port())) {
+                    threads.submit(() -> node.getInputStream().transferTo(client.getOutputStream()));
+                    return client.getInputStream().transferTo(node.getOutputStream());
+                }
+            });
+            try {
+                assertThat(network.succeeds("status --node 127.0.0.1:" + slow.getLocalPort()))
+                        .contains("is serving");
+            } finally {
+                threads.shutdownNow();
+            }
+        }
+    }
+
+    private Path enableTls() throws Exception {
+        Files.writeString(
+                network.files.configFile(),
+                "tls-certificate = tls.pem\ntls-key = tls.key\n",
+                StandardOpenOption.APPEND);
+        return certify(Duration.ofDays(3));
     }
 
     private Path certify(Duration lifetime) throws Exception {

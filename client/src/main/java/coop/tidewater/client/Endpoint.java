@@ -13,7 +13,9 @@ import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * Where a node serves its clients, and whether over TLS. Answers are verified either way; TLS only keeps those on the
@@ -50,31 +52,49 @@ public record Endpoint(String host, int port, Optional<SSLContext> tls) {
             throw new IllegalArgumentException("the port of " + text + " is not from 1 to " + MAX_PORT);
         }
         String host = form.group(2).replaceAll("[\\[\\]]", "");
-        return new Endpoint(host, port, isSecure ? Optional.of(trusting(trusted)) : Optional.empty());
+        return new Endpoint(host, port, isSecure ? Optional.of(contextFor(trusted)) : Optional.empty());
     }
 
-    private static SSLContext trusting(Optional<Path> trusted) {
+    private static SSLContext contextFor(Optional<Path> trusted) {
         try {
-            if (trusted.isEmpty()) {
-                return SSLContext.getDefault();
-            }
-            var store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            try (var pem = Files.newInputStream(trusted.get())) {
-                for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-                    store.setCertificateEntry("trusted-" + store.size(), certificate);
-                }
-            }
+            return trusted.isEmpty() ? SSLContext.getDefault() : contextOf(trusting(trusted));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot read the certificates to trust: " + e.getMessage(), e);
+        }
+    }
+
+    /** @param trusted a PEM file of the only certificates to trust. Without one, it trusts the authorities that the JVM does */
+    public static X509ExtendedTrustManager trusting(Optional<Path> trusted) {
+        try {
             var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
-            var context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
+            trust.init(trusted.isEmpty() ? null : certificatesIn(trusted.get()));
+            return (X509ExtendedTrustManager) trust.getTrustManagers()[0];
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException(
                     "cannot read the certificates to trust"
                             + trusted.map(file -> " in " + file).orElse("") + ": " + e.getMessage(),
                     e);
+        }
+    }
+
+    private static KeyStore certificatesIn(Path file) throws IOException, GeneralSecurityException {
+        var store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        try (var pem = Files.newInputStream(file)) {
+            for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                store.setCertificateEntry("trusted-" + store.size(), certificate);
+            }
+        }
+        return store;
+    }
+
+    public static SSLContext contextOf(TrustManager trust) {
+        try {
+            var context = SSLContext.getInstance("TLS");
+            context.init(null, new TrustManager[] {trust}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JVM has no TLS", e);
         }
     }
 

@@ -1,5 +1,7 @@
 package coop.tidewater.cli.doctor;
 
+import coop.tidewater.cli.user.NodeProbe;
+import coop.tidewater.cli.user.OwnNode;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
@@ -17,13 +19,11 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.net.Socket;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -37,6 +37,8 @@ import java.util.stream.Stream;
 public record NetworkChecks(
         NodeConfig config, Genesis genesis, Optional<Reading<Governance>> newest, List<NodeStatus> statuses) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration FOR_A_FIRST_ANSWER = Duration.ofSeconds(15);
+
     /** The newest block is always a little old, so a clock may seem further ahead than behind. */
     private static final Duration MAX_AHEAD = Duration.ofSeconds(10);
 
@@ -45,38 +47,19 @@ public record NetworkChecks(
 
     /** Asks those nodes, and the configured one. */
     public static NetworkChecks ask(NodeConfig config, Genesis genesis, List<Endpoint> others) {
-        List<Endpoint> nodes =
-                Stream.concat(others.stream(), Stream.of(ownEndpoint(config))).toList();
+        List<Endpoint> nodes = Stream.concat(others.stream(), Stream.of(OwnNode.endpoint(config)))
+                .toList();
         try (var client = LedgerClient.of(genesis.hash(), nodes, new Patience(TIMEOUT.dividedBy(5), TIMEOUT))) {
+            List<NodeStatus> statuses = NodeProbe.ask(client.nodes(), FOR_A_FIRST_ANSWER).stream()
+                    .flatMap(asked -> asked.thenApply(status -> Stream.of(status.node()))
+                            .exceptionally(_ -> Stream.empty())
+                            .join())
+                    .toList();
             Optional<Reading<Governance>> newest = client.readNewest(new Query.OfGovernance())
                     .thenApply(Optional::of)
                     .exceptionally(_ -> Optional.empty())
                     .join();
-            List<NodeStatus> statuses = client.nodes().stream()
-                    .map(node -> node.status()
-                            .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                            .thenApply(status -> Optional.of(status.node()))
-                            .exceptionally(_ -> Optional.empty()))
-                    .toList()
-                    .stream()
-                    .flatMap(asked -> asked.join().stream())
-                    .toList();
             return new NetworkChecks(config, genesis, newest, statuses);
-        }
-    }
-
-    public static Endpoint ownEndpoint(NodeConfig config) {
-        Endpoint plain = Endpoint.parse(config.api().toString().replace("0.0.0.0", "127.0.0.1"));
-        try {
-            return config.tls().isEmpty()
-                    ? plain
-                    : new Endpoint(
-                            plain.host(),
-                            plain.port(),
-                            Optional.of(
-                                    OwnCertificate.trusting(config.tls().get().certificate())));
-        } catch (IOException | GeneralSecurityException reportedByItsOwnCheck) {
-            return plain;
         }
     }
 
@@ -220,7 +203,7 @@ public record NetworkChecks(
 
     public Finding seats() throws IOException {
         return statuses.stream().anyMatch(node -> node.id() == config.id())
-                ? SlowSeats.seenBy(ownEndpoint(config), TIMEOUT)
+                ? SlowSeats.seenBy(OwnNode.endpoint(config), TIMEOUT)
                 : Finding.ok("only a node that answers can tell who is slow");
     }
 

@@ -1,9 +1,9 @@
 package coop.tidewater.cli.operator;
 
-import coop.tidewater.cli.doctor.NetworkChecks;
 import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.OwnNode;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
@@ -61,7 +61,7 @@ final class AwaitUpgradeCommand implements Task {
         // Found out now, and not at the moment of the move.
         var _ = NodeKeys.read(config.keyFile());
         home.say("Waiting for version 1 to end ...");
-        List<Endpoint> own = List.of(NetworkChecks.ownEndpoint(config));
+        List<Endpoint> own = List.of(OwnNode.endpoint(config));
         try (var client = LedgerClient.of(genesis.hash(), own, new Patience(TIMEOUT, TIMEOUT))) {
             while (!hasEnded(client, config, genesis)) {
                 Thread.sleep(POLL_PERIOD);

@@ -275,7 +275,7 @@ public final class FoundingCommands {
     }
 
     private static NodeFolder nodeIn(Wallet wallet) throws IOException {
-        var node = new NodeFolder(wallet.path().resolve("node"));
+        NodeFolder node = wallet.ownNode();
         if (Files.exists(node.path())) {
             DataFolder.requireOwnedByThisUser(node.path());
         }

@@ -3,6 +3,7 @@ package coop.tidewater.cli.operator;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.NodeProbe;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerException;
@@ -14,7 +15,7 @@ import coop.tidewater.protocol.state.Governance;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,8 +26,6 @@ import picocli.CommandLine.Option;
         description =
                 "Ask each node how it is, which is only their word, and show the open proposals and who uses what. Fails if none is serving.")
 public final class StatusCommand implements Task {
-    private static final int TIMEOUT_SECONDS = 3;
-
     private record Report(boolean serving, String text) {}
 
     @Mixin
@@ -45,8 +44,10 @@ public final class StatusCommand implements Task {
     public void perform() throws IOException {
         try (Session session = online.open()) {
             Hash network = session.client().verifier().network();
-            List<CompletableFuture<Report>> asked = session.client().nodes().stream()
-                    .map(node -> ask(node, network))
+            List<NodeClient> nodes = session.client().nodes();
+            List<CompletableFuture<Response.Status>> statuses = NodeProbe.ask(nodes, online.timeout());
+            List<CompletableFuture<Report>> asked = IntStream.range(0, nodes.size())
+                    .mapToObj(index -> reportOn(nodes.get(index), statuses.get(index), network))
                     .toList();
             online.home().say("Network " + network);
             asked.forEach(report -> online.home().say("  " + report.join().text()));
@@ -67,11 +68,10 @@ public final class StatusCommand implements Task {
         return coop == null ? report.ofCoops(Math.max(0, top)) : report.ofCoop(coop);
     }
 
-    private static CompletableFuture<Report> ask(NodeClient node, Hash network) {
+    private static CompletableFuture<Report> reportOn(
+            NodeClient node, CompletableFuture<Response.Status> asked, Hash network) {
         String address = node.endpoint() + "  ";
-        return node.status()
-                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .thenApply(status -> status.network().equals(network)
+        return asked.thenApply(status -> status.network().equals(network)
                         ? new Report(status.node().isServing(), address + describe(status))
                         : new Report(false, address + "is in another network"))
                 .exceptionally(failure -> new Report(false, address + "does not answer" + reasonIn(failure)));

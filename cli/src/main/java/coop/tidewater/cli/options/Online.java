@@ -47,6 +47,10 @@ public final class Online {
         return home;
     }
 
+    public Duration timeout() {
+        return Duration.ofSeconds(timeoutSeconds);
+    }
+
     public Session open() throws IOException {
         return open(Patience.STANDARD, acceptsOld);
     }
@@ -86,8 +90,7 @@ public final class Online {
 
     private Session openListed(Patience patience, boolean mayBeOld) throws IOException {
         List<Hash> restarts = trustedRestarts.stream().map(Hash::fromHex).toList();
-        var session =
-                new Session(home, network(), patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
+        var session = new Session(home, network(), patience.givingUpAfter(timeout()), mayBeOld);
         restarts.forEach(session.client().verifier()::trustRestart);
         return session;
     }

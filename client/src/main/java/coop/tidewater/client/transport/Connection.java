@@ -333,7 +333,11 @@ public final class Connection extends SimpleChannelInboundHandler<BinaryWebSocke
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        drop(Code.OUTCOME_UNKNOWN, "the connection was lost");
+        drop(
+                Code.OUTCOME_UNKNOWN,
+                open || context.pipeline().get(SslHandler.class) != null
+                        ? "the connection was lost"
+                        : "it hung up at once; if it serves TLS, connect again with https:// and the name in its certificate");
     }
 
     @Override

@@ -15,6 +15,8 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLEngine;
@@ -90,6 +92,12 @@ public final class ApiTls {
     }
 
     private static SslContext load(NodeConfig.Tls files) throws IOException {
+        for (Path file : List.of(files.certificate(), files.key())) {
+            if (!Files.isReadable(file)) {
+                throw new IOException("cannot use the TLS certificate and key: " + file
+                        + (Files.exists(file) ? " may not be read by this user" : " is missing"));
+            }
+        }
         try {
             SslContext loaded = contextOf(files, PROVIDER);
             if (loaded.sessionContext() instanceof OpenSslSessionContext sessions) {
