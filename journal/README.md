@@ -256,8 +256,6 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Members
 
-- [v4](v4-formulas-are-evaluated.md) A workbook's formulas are evaluated, and its formats are shown
-- [v4](v4-rows-and-columns-of-a-register.md) A register's footers, and columns that only look like its balance
 - [575](575-one-reader-for-sheets.md) One reader for sheets, accounts that survive a spreadsheet, and a reference for each row
 - [576](576-names-stay-with-their-coop.md) Members' names stay with their co-op at a founding
 - [577](577-one-outbox.md) One outbox in the Java library: requests, lists that have grown, and a folder after a rescue
@@ -354,6 +352,13 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [v4-debts](v4-one-book-of-debts.md) One book of debts: a payment names what it pays, and nothing that can be named is forgotten
 - [v4-clients-ask](v4-clients-ask.md) A rent that was paid ahead was taken again: the library and the command offer debts, and guess nothing
 - [v4-fixtures](v4-fixtures-of-version-3.md) What version 3 stored, how encodings are pinned, and the upgrade that gave up at an expired vote
+- [Formulas](v4-formulas-are-evaluated.md) A workbook's formulas are evaluated, and its formats are shown
+- [Registers](v4-rows-and-columns-of-a-register.md) A register's footers, and columns that only look like its balance
+- [status](v4-status-called-a-node-dead.md) `status` called a healthy node dead
+- [A backup](v4-a-backup-without-tls.md) The manual's backup did not restore a node with TLS
+- [Turning on TLS](v4-tls-broke-own-commands.md) It broke the operator's own commands
+- [A budget vote](v4-a-budget-vote-in-words.md) The page hid what it changes
+- [attack11-1](v4-samples-of-erased-texts.md) An older mirror kept samples of erased texts
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
 - [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
