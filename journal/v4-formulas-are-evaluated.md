@@ -39,7 +39,8 @@ All formulas are checked before any row is judged, since an old result can make 
 That is the price. `commons --help` took 0.86 to 1.09 s before and 0.81 to 1.02 s after, in five turns, and loads no class of POI. The jars grow by 17 MB, and the release's runtime needs `java.desktop`, for the colours of formats.
 
 Of 69 everyday formulas that LibreOffice 7.4 had calculated, 64 pass. POI lacks `DATEDIF`, `ISOWEEKNUM`, `AGGREGATE` and `N`, and LibreOffice had failed on the fifth. Files from SheetJS, ExcelJS, openpyxl, XlsxWriter, LibreOffice
-and Gnumeric give the same rows. No file from Excel itself was at hand. Of 340 other ways to save or type six samples, none was misread by either reader. Three were refused though they meant the same: each had its amounts as exponents.
+and Gnumeric give the same rows. No file from Excel itself was at hand. Of 340 other ways to save or type six pay runs and registers, none was misread by either reader. Three were refused though they meant the same: each had its amounts as exponents.
+So was one of 105 for the lists of a founding and an enrolment.
 
 **Not covered.** A conditional format can show another number than the cell's own. In TypeScript, a cell of a what-if data table is not known for a formula.
 

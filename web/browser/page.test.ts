@@ -11,9 +11,7 @@ test.describe("with a seat to spare", () => {
     await network.commons("roster", "budget", "4", "--memory", "200MB", "--as", "operator0");
     const alice = await Person.arrive(browser, network, { key: "alice" });
     await alice.open("Network");
-    await expect(
-      alice.page.getByText(/Give co-op 4 a new budget: memory 200.0 MB in place of [\d.]+ MB\.$/),
-    ).toBeVisible();
+    await expect(alice.page.getByText("Give co-op 4 a new budget: memory 200.0 MB in place of 4.3 GB.")).toBeVisible();
   });
 
   test("from a file on disk it follows a change of roster, and checks receipts offline", async ({
