@@ -4,9 +4,10 @@ import { Bylaws, Destination, Motion } from "./access.ts";
 import { MAX_SEATS, Seat } from "./blocks.ts";
 import { ClaimChange } from "./claims.ts";
 import { BlsSignature, Hash, hash, included, Key, Path, Signature, type Signer } from "./crypto.ts";
+import { Debt } from "./debt.ts";
 import { NewKey } from "./new-key.ts";
 import { Commitment, ReferenceText } from "./opening.ts";
-import { Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
+import { BallotMark, Choices, PollQuestion, RollPart, Slate } from "./polls.ts";
 import { Budget, Quota } from "./quotas.ts";
 import { Fee, RecordWrites } from "./records.ts";
 import { Row } from "./row.ts";
@@ -208,6 +209,7 @@ const WireOperation = union({
   collectMonth: [36, { ...collection, month: varint }],
   payRequest: [35, { recipient: varint, amount, reference: Reference, made: varint }],
   payFrom: [60, { treasury: varint, recipient: varint, amount, reference: Reference, made: varint, left: varint }],
+  payDebt: [102, { payer: varint, debt: Debt, paid: varint, amount, searched: flag }],
   changeClaim: [100, { account: varint, change: ClaimChange }],
   depart: [101, { account: varint, coop: Destination }],
   drawRoll: [120, { space: varint, roll: optional(varint), accounts: RollPart, isLast: flag }],
@@ -218,6 +220,7 @@ const WireOperation = union({
   clearPoll: [125, { space: varint, number: varint }],
   adoptBylaws: [126, { treasury: varint, bylaws: optional(Bylaws) }],
   writeRecords: [127, { space: varint, writes: RecordWrites, fee: optional(Fee), turn: optional(varint) }],
+  replaceBallot: [128, { space: varint, poll: varint, roll: varint, choices: Choices, replaces: BallotMark }],
   expel: [34, { space: varint, member: varint, bans: flag }],
 });
 type WireOperation = Decoded<typeof WireOperation>;
@@ -229,8 +232,14 @@ type Publish = Extract<WireOperation, { kind: "post" }> & { readonly seal?: Seal
 /** Without `bans` it lifts a ban. With `keepsBan`, which needs version 3, it is refused for somebody who is banned. */
 type Expel = Extract<WireOperation, { kind: "expel" }> & { readonly keepsBan?: boolean };
 const KEEPS_BAN = 1n << 40n;
+/** To replace a ballot, give its `mark`. That needs version 4. */
+type CastBallot = Extract<WireOperation, { kind: "castBallot" }> & { readonly replaces?: Uint8Array };
 export type Operation =
-  | Exclude<WireOperation, { kind: "collect" | "collectMonth" | "post" | "sealedPost" | "expel" }>
+  | Exclude<
+      WireOperation,
+      { kind: "collect" | "collectMonth" | "post" | "sealedPost" | "expel" | "castBallot" | "replaceBallot" }
+    >
+  | CastBallot
   | Collect
   | Publish
   | Expel;
@@ -240,11 +249,14 @@ const AnyOperation = mapped<WireOperation, Operation>(
   (wire) => {
     if (wire.kind === "expel" && !wire.bans && wire.member >= KEEPS_BAN)
       return { ...wire, member: wire.member - KEEPS_BAN, keepsBan: true };
+    if (wire.kind === "replaceBallot") return { ...wire, kind: "castBallot" };
     if (wire.kind === "sealedPost") return { ...wire, kind: "post" };
     return wire.kind === "collectMonth" ? { ...wire, kind: "collect" } : wire;
   },
   (value) => {
     if (value.kind === "expel" && !value.bans && value.keepsBan) return { ...value, member: value.member + KEEPS_BAN };
+    if (value.kind === "castBallot" && value.replaces)
+      return { ...value, kind: "replaceBallot", replaces: value.replaces };
     if (value.kind === "post" && value.seal) return { ...value, kind: "sealedPost", seal: value.seal };
     return value.kind === "collect" && value.month !== undefined
       ? { ...value, kind: "collectMonth", month: value.month }
@@ -254,11 +266,20 @@ const AnyOperation = mapped<WireOperation, Operation>(
 
 export type PayBatch = Operation & { kind: "payBatch" };
 
+export type PayDebt = Operation & { kind: "payDebt" };
+
 export const Operation = where(
-  AnyOperation,
-  (operation) => operation.kind !== "payBatch" || isInItsRun(operation),
-  "a batch is not the one that its run has in that place",
+  where(
+    AnyOperation,
+    (operation) => operation.kind !== "payBatch" || isInItsRun(operation),
+    "a batch is not the one that its run has in that place",
+  ),
+  (operation) => operation.kind !== "payDebt" || isWholeIfARequest(operation),
+  "a request is paid whole",
 );
+
+const isWholeIfARequest = ({ debt, paid, amount }: PayDebt) =>
+  debt.kind !== "request" || (whole(paid) === 0n && whole(amount) === whole(debt.amount));
 
 function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
   const batches = BigInt(Math.ceil(Number(run.rows) / BATCH_ROWS));
@@ -269,6 +290,8 @@ function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
 /** What an operation pays into an account, if it succeeds. Issued credits do not come from its signer. */
 export function creditOf(operation: Operation): { recipient: bigint; amount: bigint; isIssued: boolean } | undefined {
   if (operation.kind === "writeRecords") return operation.fee && { ...operation.fee, isIssued: false };
+  if (operation.kind === "payDebt")
+    return { recipient: operation.debt.creditor, amount: operation.amount, isIssued: false };
   const paying = operation.kind === "enact" ? operation.change : operation;
   if (
     paying.kind !== "transfer" &&
@@ -385,6 +408,7 @@ const CLAIM_VERDICTS = [
   "account closed",
   "unseen name",
   "cannot tell",
+  "paid meanwhile",
 ] as const;
 const POLL_AND_RECORD_VERDICTS = [
   "no such roll",
@@ -399,6 +423,7 @@ const POLL_AND_RECORD_VERDICTS = [
   "version differs",
   "not the owner",
   "already expired",
+  "bylaws stand",
 ] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =

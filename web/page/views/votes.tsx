@@ -8,9 +8,10 @@ import {
   provePossession,
   type Signer,
   type Vote,
+  withdrawalOf,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
-import { ConfirmedForm } from "../confirmation.tsx";
+import { ConfirmedForm, type Question } from "../confirmation.tsx";
 import { generateKey } from "../device-key.ts";
 import { Loaded } from "../parts.tsx";
 import type { Guarded, Session } from "../session.ts";
@@ -19,11 +20,21 @@ import { reviewChange, VoteButton } from "./change.tsx";
 import { reviewClaimChange } from "./claims.tsx";
 import { Code } from "./codes.tsx";
 import { reviewBylaws } from "./elections.tsx";
-import { reviewInvoice } from "./invoices.tsx";
+import { reviewByName, reviewTreasurysDebt } from "./invoices.tsx";
 import { withKeyFile } from "./key-file.tsx";
 import { reviewMonthly } from "./mandates.tsx";
 
 const isRun = (motion: Motion) => motion.kind === "grant" && motion.mandate.kind === "forRun";
+
+function reviewAgreement(session: Session, account: bigint, motion: Motion): Promise<Question> {
+  if (motion.kind === "grant" && motion.mandate.kind === "monthly")
+    return reviewMonthly(session, account, motion.mandate);
+  if (motion.kind === "pay") return reviewByName(session, account, motion);
+  if (motion.kind === "payDebt") return reviewTreasurysDebt(session, account, motion);
+  if (motion.kind === "claim") return reviewClaimChange(session, account, motion.change);
+  if (motion.kind === "bylaws") return reviewBylaws(session, account, motion.bylaws);
+  return reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
+}
 
 export function Votes({ session, account, access }: Guarded) {
   const { keys, board, votes, pending, pause } = access;
@@ -34,6 +45,9 @@ export function Votes({ session, account, access }: Guarded) {
   const hasFallen = (vote: Vote) =>
     vote.voter === voter && session.access && !hasKey(session.access, vote.laterKey ?? ownKey);
   const own = votes.filter((vote) => vote.voter === voter && !hasFallen(vote)).map(({ motion }) => motion);
+  const castCount = votes.filter((vote) => vote.voter === voter).length;
+  // Only an officer can back several motions.
+  const takesBackEach = board.areOfficers && session.connection.version >= 4n;
   // A new key is taken only from its owner's own link, and a run only from its rows: the ledger shows too little of either.
   // And nobody should vote themselves out by a slip.
   const mayAgree = (motion: Motion) =>
@@ -44,16 +58,6 @@ export function Votes({ session, account, access }: Guarded) {
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: ownKey } as const].some((each) =>
       isSameMotion(each, motion),
     );
-  const agree = (motion: Motion) =>
-    motion.kind === "grant" && motion.mandate.kind === "monthly"
-      ? reviewMonthly(session, account, motion.mandate)
-      : motion.kind === "pay"
-        ? reviewInvoice(session, account, motion)
-        : motion.kind === "claim"
-          ? reviewClaimChange(session, account, motion.change)
-          : motion.kind === "bylaws"
-            ? reviewBylaws(session, account, motion.bylaws)
-            : reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
   const nameOf = (place: bigint) => {
     const key = keys[Number(place)];
     if (key) return place === voter ? "This device" : `The device ${keyWords(key)}`;
@@ -76,7 +80,17 @@ export function Votes({ session, account, access }: Guarded) {
                 </small>
               )}
             </span>
-            {mayAgree(vote.motion) && <ConfirmedForm button="Agree" quiet review={() => agree(vote.motion)} />}
+            {mayAgree(vote.motion) && (
+              <ConfirmedForm button="Agree" quiet review={() => reviewAgreement(session, account, vote.motion)} />
+            )}
+            {takesBackEach && vote.voter === voter && (
+              <VoteButton
+                session={session}
+                account={account}
+                button="Take it back"
+                motion={withdrawalOf(vote.motion)}
+              />
+            )}
           </li>
         ))}
       </ul>
@@ -101,8 +115,13 @@ export function Votes({ session, account, access }: Guarded) {
               motion={{ kind: "halt" }}
             />
           )}
-          {votes.some((vote) => vote.voter === voter) && (
-            <VoteButton session={session} account={account} button="Take my vote back" motion={{ kind: "withdraw" }} />
+          {!takesBackEach && castCount > 0 && (
+            <VoteButton
+              session={session}
+              account={account}
+              button={castCount > 1 ? `Take all ${castCount} of my votes back` : "Take my vote back"}
+              motion={{ kind: "withdraw" }}
+            />
           )}
         </div>
       )}

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A co-op's mirror of a private network. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
@@ -86,6 +88,45 @@ class MirrorTest {
     @ExpectedToFail(value = "bug-k-94: no client can overwrite the server's log", withExceptions = AssertionError.class)
     void andItsLog(@TempDir Path folder) throws Exception {
         assertThat(filesOfPostgresWithAnErasedText(folder)).isEmpty();
+    }
+
+    /** The mirror's user owns the database, and is a superuser only where somebody's view is in the way. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, false", "3, true"})
+    @Tag("long")
+    void norDoesItStayAmongTheSamplesOfAnOlderMirror(int version, boolean hasView, @TempDir Path folder)
+            throws Exception {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder, true);
+                var admin = new Database(DatabaseAddress.parse(server.address()))) {
+            admin.run("create role books login" + (hasView ? " superuser" : ""));
+            admin.run("alter database postgres owner to books");
+            admin.run("grant create on schema public to books");
+            admin.commit();
+            String once = command(new MirroredTables(server.address().replace("=mirror", "=books"))) + " --once";
+            network.succeeds("space post 0 kept --as alice");
+            network.succeeds("space post 0 regretted --as alice");
+            network.succeeds(once);
+            if (version == 2) {
+                admin.run("drop table webhooks");
+                admin.run("alter table accounts drop column left_before");
+            }
+            if (hasView) {
+                admin.run("create view notices as select text from posts");
+            }
+            admin.run("alter table posts alter column text set statistics -1");
+            admin.run("analyze posts");
+            admin.commit();
+
+            network.succeeds(once);
+            network.succeeds("space erase 1 --as alice");
+            network.succeeds(once);
+            assertThat(admin.select("select from pg_stats where tablename = 'posts' and attname = 'text'", _ -> true))
+                    .isEmpty();
+            admin.run("checkpoint");
+            admin.commit();
+            assertThat(server.filesWith("regretted")).allMatch(file -> file.startsWith("pg_wal"));
+        }
     }
 
     private static List<Path> filesOfPostgresWithAnErasedText(Path folder) throws IOException {
@@ -253,7 +294,7 @@ class MirrorTest {
             meanwhile.call();
             followsMembers(network, tables);
             network.succeeds(command(tables) + " --once");
-            network.succeeds("pay bob 1 --as carol");
+            network.succeeds("pay bob 1 --beside-debts --as carol");
             assertThat(mirror.process().waitFor()).isOne();
             assertThat(mirror.log()).content().contains("another mirror has taken this database over");
         }
@@ -285,6 +326,17 @@ class MirrorTest {
         tables.await("select debtor, outstanding from debts", "0 30");
         network.succeeds("claim pay bob No.7 --as alice");
         tables.await(arrears);
+
+        String link = network.succeeds("claim invoice anybody Raffle 9 --as bob")
+                .lines()
+                .toList()
+                .getLast();
+        String raffle = "select paid, outstanding from claims where name = 'Raffle'";
+        tables.await(raffle, "0 9");
+        network.succeeds("link pay " + link + " 4 --paid 0 --as carol");
+        tables.await(raffle, "4 5");
+        network.succeeds("link pay " + link + " 5 --paid 4 --as alice");
+        tables.await(raffle, "9 0");
 
         network.succeeds("mandate monthly Stranger bob 9000 --as alice");
         tables.await("select name from rents", "Stranger");
@@ -345,7 +397,7 @@ class MirrorTest {
             isOver.set(true);
             load.join();
         }
-        network.succeeds("pay bob 2 --as carol");
+        network.succeeds("pay bob 2 --beside-debts --as carol");
         network.succeeds(command(tables) + " --once");
         tables.requireProvedStatements(network);
     }
@@ -357,7 +409,7 @@ class MirrorTest {
         network.stopFirst();
         network.succeeds("key new ghost");
         List.of(
-                        "pay bob 700 --as alice",
+                        "pay bob 700 --beside-debts --as alice",
                         "enrol ghost --as steward",
                         "space post 1 lost --as bob",
                         "claim invoice carol Lost 5 --as bob")

@@ -50,7 +50,7 @@ public record AccountExport(
         return new AccountExport(
                 number,
                 client.read(new Query.OfAccount(number)).join(),
-                Stream.of(dues.receivables().all(), dues.offered(), dues.owedBy(), dues.settled())
+                Stream.of(dues.receivables().all(), dues.offered(), dues.owedBy(), dues.settled(), dues.paidBy())
                         .flatMap(List::stream)
                         .toList(),
                 whole(client, Sorts.TENANTS, number),
@@ -79,7 +79,11 @@ public record AccountExport(
     private static boolean onlyPays(Transaction signed) {
         return signed instanceof Action action
                 && switch (action.operation()) {
-                    case Operation.Transfer _, SealedTransfer _, Operation.PayRequest _, Operation.Collect _ -> true;
+                    case Operation.Transfer _,
+                            SealedTransfer _,
+                            Operation.PayDebt _,
+                            Operation.PayRequest _,
+                            Operation.Collect _ -> true;
                     default -> false;
                 };
     }

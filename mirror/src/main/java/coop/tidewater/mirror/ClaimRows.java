@@ -21,6 +21,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.Encoder;
@@ -93,6 +94,10 @@ final class ClaimRows {
             case Operation.ChangeClaim(long account, ClaimChange change) ->
                 List.of(new Parties(account, change.party()), new Parties(change.party(), account));
             case Operation.Collect rent -> List.of(new Parties(rent.recipient(), rent.payer()));
+            case Operation.PayDebt paid ->
+                List.of(new Parties(
+                        paid.debt().creditor(),
+                        paid.debt() instanceof Debt.Invoice invoice ? invoice.debtor() : paid.payer()));
             case Operation.PayRequest request ->
                 ClaimCode.in(request.madeSecond()).map(code -> new Parties(request.recipient(), code.debtor())).stream()
                         .toList();

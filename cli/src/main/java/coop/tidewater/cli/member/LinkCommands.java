@@ -16,6 +16,7 @@ import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
@@ -198,11 +199,29 @@ public final class LinkCommands {
     }
 
     @Command(name = "show", description = "Say what a request asks for, and check its name.")
-    void show(@Mixin Online online, @Parameters(paramLabel = "LINK") String link) throws IOException {
+    void show(
+            @Mixin Online online,
+            @Parameters(paramLabel = "LINK") String link,
+            @Option(names = "--for", paramLabel = "ACCOUNT", description = "Say too whether this account has paid it.")
+                    @Nullable
+                    String payer)
+            throws IOException {
         try (Session session = online.open()) {
             SharedLink.PaymentRequest request = requestIn(link, online.home().wallet());
             online.home().say(describe(request, session));
             ClaimCode.in(request.madeSecond()).ifPresent(code -> online.home().say(standingOf(request, code, session)));
+            if (payer != null && request.debt().orElse(null) instanceof Debt.Request asked) {
+                long account = online.home().wallet().account(payer);
+                boolean isOpen = session.duesOf(account)
+                        .find(asked)
+                        .filter(Claim::isOpen)
+                        .isPresent();
+                online.home()
+                        .say(AccountName.of(account)
+                                + (isOpen
+                                        ? " has not paid it by a link. A transfer shows only on its statement."
+                                        : " has paid it already."));
+            }
         }
     }
 
@@ -245,7 +264,9 @@ public final class LinkCommands {
                                     "What you agree to pay. If the request has an amount, they must be equal; but an invoice can be paid in parts.")
                     String agreed,
             @Option(names = "--public", description = "Do not seal the reference of a request without an amount.")
-                    boolean isPublic)
+                    boolean isPublic,
+            @Option(names = "--paid", paramLabel = "AMOUNT", description = ClaimPayment.PAID_HELP) @Nullable
+                    String paid)
             throws IOException {
         if (!isPublic) {
             acting.sealReference();
@@ -258,7 +279,15 @@ public final class LinkCommands {
                         "the request is for " + session.unit().format(request.amount()));
             }
             acting.home().say(describe(request, session));
-            return treasury.applyTo(request.payment(amount), acting.wallet(), session);
+            if (paid == null) {
+                return treasury.applyTo(request, amount, OptionalLong.empty(), acting, session);
+            }
+            if (ClaimCode.in(request.madeSecond()).isEmpty()) {
+                throw new CommandException("--paid is for a part of an invoice");
+            }
+            acting.statePart();
+            return treasury.applyTo(
+                    request, amount, OptionalLong.of(session.unit().parse(paid)), acting, session);
         });
     }
 

@@ -93,6 +93,9 @@ public final class Words {
 
     public static String of(Transaction transaction, Unit unit) {
         return switch (transaction) {
+            case Action action
+            when action.operation() instanceof Operation.PayDebt own && own.payer() == action.signer() ->
+                "pays " + ClaimWords.termsOf(own.debt(), own.paid(), own.amount(), unit);
             case Action action -> of(action.operation(), unit);
             case Payment payment ->
                 "pays %s to %s%s, as row %d of the run \"%s\""
@@ -115,6 +118,9 @@ public final class Words {
             case SealedTransfer sealed -> of(sealed.with(""), unit) + ", with a sealed reference";
             case ShareReferences share -> "shares sealed references with " + AccountName.of(share.account());
             case Operation.PayRequest request -> of(request.transfer(), unit) + ", as requested";
+            case Operation.PayDebt asked ->
+                "has " + AccountName.of(asked.payer()) + " "
+                        + ClaimWords.of(asked.debt(), asked.paid(), asked.amount(), unit);
             case Operation.PayFrom asked ->
                 of(asked.invoice().transfer(), unit) + ", from the treasury " + AccountName.of(asked.treasury());
             case Operation.ChangeClaim(long account, ClaimChange change) ->
@@ -308,6 +314,10 @@ public final class Words {
             return of(outcome);
         }
         long number = outcome.created().getAsLong();
+        if (action.operation() instanceof Operation.AdoptBylaws) {
+            return "not yet, because the voters are asked in poll " + number
+                    + ". Unless they vote it down, an officer adopts it by the same command, at the time that 'commons account' shows";
+        }
         return of(outcome) + ", as "
                 + switch (action.operation().kind().creates()) {
                     case SPACE -> "space " + number;

@@ -5,16 +5,17 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** Making and ending claims (docs/MEMBERS.md). None of it moves a credit: {@link PaymentRules} pays them. */
 public final class ClaimRules {
@@ -23,18 +24,19 @@ public final class ClaimRules {
 
     private final Records.Array<Account> accounts;
     private final ClaimBook claims;
-    private final DebtBook.Opener debts;
+    private final DebtBook debts;
+    private final LostRecords lost;
     private final AccessRules accessRules;
     private final long timeMillis;
 
     /** What a change would come to. Officers vote only on one that could be made, and is not made already. */
-    private record Plan(Verdict verdict, Runnable effect, boolean isMade) {
-        Plan(Verdict verdict, Runnable effect) {
-            this(verdict, effect, false);
+    private record Plan(Verdict verdict, Runnable writing, boolean isMade) {
+        Plan(Verdict verdict, Runnable writing) {
+            this(verdict, writing, false);
         }
 
         Plan madeIf(boolean holds) {
-            return new Plan(verdict, effect, holds);
+            return new Plan(verdict, writing, holds);
         }
 
         static Plan refused(Verdict verdict) {
@@ -42,8 +44,9 @@ public final class ClaimRules {
         }
     }
 
-    public ClaimRules(DebtBook.Opener debts) {
-        this.accounts = debts.records().accounts();
+    public ClaimRules(Records records, DebtBook debts, LostRecords lost) {
+        this.accounts = records.accounts();
+        this.lost = lost;
         this.claims = debts.claims();
         this.debts = debts;
         this.accessRules = debts.accessRules();
@@ -72,10 +75,7 @@ public final class ClaimRules {
                 ? approve(signer, number, new Motion.OfClaim(change), plan)
                 : plan.verdict;
         if (verdict == Verdict.DONE) {
-            plan.effect.run();
-            if (change.deed() == ClaimChange.Deed.DECLINE) {
-                debts.endApprovalsOf(number, change.party(), change.name());
-            }
+            plan.writing.run();
         }
         return verdict;
     }
@@ -96,7 +96,7 @@ public final class ClaimRules {
             case ACCEPT -> answer(own, change, Claim.Consent.ACCEPTED);
             case DECLINE -> answer(own, change, Claim.Consent.DECLINED);
             case FORGIVE -> forgive(own, change);
-            case REFUND -> refund(own, change);
+            case REFUND, REFUND_AS_SEARCHED -> refund(own, change);
         };
     }
 
@@ -107,7 +107,7 @@ public final class ClaimRules {
         if ((bill.party() != ClaimKey.ANYBODY && isClosed(bill.party())) || isClosed(creditor)) {
             return Plan.refused(Verdict.ACCOUNT_CLOSED);
         }
-        if (claims.isNameTaken(creditor, bill.key())) {
+        if (isNameTaken(creditor, bill.key())) {
             return Plan.refused(Verdict.CLAIM_EXISTS);
         }
         if (bill.party() != ClaimKey.ANYBODY && claims.countOffers(creditor, bill.party(), MAX_OFFERS) == MAX_OFFERS) {
@@ -116,8 +116,18 @@ public final class ClaimRules {
         long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
         var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
         return claims.hasRoom(creditor, Prices.of(invoice))
-                ? new Plan(Verdict.DONE, () -> claims.putNew(creditor, bill.key(), invoice))
+                ? new Plan(Verdict.DONE, () -> claims.put(creditor, bill.key(), invoice))
                 : Plan.refused(Verdict.OVER_BUDGET);
+    }
+
+    /** An older version may have dropped an invoice and kept its refund. */
+    private boolean isNameTaken(long creditor, ClaimKey invoice) {
+        return claims.find(creditor, invoice).isPresent()
+                || (invoice.party() != ClaimKey.ANYBODY
+                        && claims.find(
+                                        invoice.party(),
+                                        invoice.withParty(creditor).withSlot(ClaimKey.REFUND))
+                                .isPresent());
     }
 
     private boolean isClosed(long account) {
@@ -138,65 +148,79 @@ public final class ClaimRules {
 
     private Plan forgive(long creditor, ClaimChange change) {
         ClaimKey key = change.key();
-        if (key.party() == ClaimKey.ANYBODY) {
-            return forgive(
-                    claims.find(creditor, key).filter(Claim::isOpen),
-                    change.amount(),
-                    rest -> putting(creditor, key, rest));
+        if (key.party() == creditor) {
+            return Plan.refused(Verdict.UNFIT_CHANGE);
         }
-        DebtBook book = debts.of(key.party());
-        return key.party() == creditor
-                ? Plan.refused(Verdict.UNFIT_CHANGE)
-                : forgive(book.find(creditor, change.name(), key), change.amount(), rest -> {
-                    if (book.isUnconfirmed(creditor, change.name(), key)) {
-                        return Plan.refused(Verdict.MANDATE_HELD);
-                    }
-                    book.note(creditor, key, rest);
-                    return book.hasRoom() ? new Plan(Verdict.DONE, book::save) : Plan.refused(Verdict.OVER_BUDGET);
-                });
-    }
-
-    private static Plan forgive(Optional<Claim> found, long inAll, Function<Claim, Plan> write) {
-        if (found.isEmpty()) {
+        Claim claim = (key.isOfRent() ? monthOf(creditor, change) : claims.find(creditor, key))
+                .filter(Claim::isOpen)
+                .orElse(null);
+        if (claim == null) {
             return Plan.refused(Verdict.NO_SUCH_CLAIM);
         }
-        Claim claim = found.get();
-        if (inAll > claim.amount() - claim.paid()) {
-            return Plan.refused(Verdict.BEYOND_CLAIM);
+        long inAll = change.amount();
+        if (inAll > claim.amount() - claim.paid() || inAll < claim.forgiven()) {
+            return Plan.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
         }
-        return inAll < claim.forgiven()
-                ? Plan.refused(Verdict.UNFIT_CHANGE)
-                : write.apply(claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven());
+        if (key.isOfRent() && isUnconfirmed(creditor, change)) {
+            return Plan.refused(Verdict.MANDATE_HELD);
+        }
+        return debts.hasRoomFor(creditor, key, claim.withForgiven(inAll))
+                ? putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven())
+                : Plan.refused(Verdict.OVER_BUDGET);
+    }
+
+    /** One that has not begun is a debt only once a part of it is paid. */
+    private Optional<Claim> monthOf(long creditor, ClaimChange change) {
+        ClaimKey key = change.key();
+        return key.party() == ClaimKey.ANYBODY || key.month() > Months.latestAt(timeMillis)
+                ? claims.find(creditor, key)
+                : debts.between(key.party(), creditor).find(new Debt.Month(creditor, change.name(), key.month()));
+    }
+
+    /** Whether it is a month of a held rent, which may be a thief's. Only its debtor can make that a debt. */
+    private boolean isUnconfirmed(long creditor, ClaimChange change) {
+        return claims.find(creditor, change.key()).isEmpty()
+                && debts.of(change.party())
+                        .rentCalled(change.name(), creditor)
+                        .filter(rent -> rent.held() && change.key().month() > claims.owedThrough(change.party(), rent))
+                        .isPresent();
     }
 
     /** An invoice has one refund, which can be raised. */
     private Plan refund(long seller, ClaimChange refund) {
-        Optional<Claim> invoice = claims.find(seller, refund.key().withSlot(ClaimKey.INVOICE));
-        if (invoice.isEmpty() || refund.amount() > invoice.get().paid()) {
-            return Plan.refused(invoice.isEmpty() ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
+        ClaimKey invoiceKey = refund.key().withSlot(ClaimKey.INVOICE);
+        Claim invoice = claims.find(seller, invoiceKey).orElse(null);
+        if (invoice == null || refund.amount() > invoice.paid()) {
+            return Plan.refused(invoice == null ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
         }
         ClaimKey key = refund.key().withParty(seller);
-        Optional<Claim> before = claims.find(refund.party(), key);
-        if (before.filter(claims::mayBeInherited).isPresent()) {
+        Optional<Claim> recorded = claims.find(refund.party(), key);
+        boolean isInDoubt = lost.mayHaveRefunded(seller, invoiceKey, invoice, recorded);
+        if (isInDoubt && refund.deed() != ClaimChange.Deed.REFUND_AS_SEARCHED) {
             return Plan.refused(Verdict.CANNOT_TELL);
         }
+        Optional<Claim> before = recorded.filter(_ -> !isInDoubt);
         if (before.filter(earlier -> earlier.amount() >= refund.amount()).isPresent()) {
             return Plan.refused(Verdict.CLAIM_EXISTS);
         }
         var owed = new Claim(
-                invoice.get().name(),
+                invoice.name(),
                 refund.amount(),
                 before.map(Claim::paid).orElse(0L),
                 before.map(Claim::forgiven).orElse(0L),
                 Claim.Consent.ACCEPTED,
                 Claim.dayAt(timeMillis),
                 0);
-        return claims.hasRoom(seller, Prices.of(owed))
-                ? putting(refund.party(), key, owed)
-                : Plan.refused(Verdict.OVER_BUDGET);
+        if (!claims.hasRoom(seller, Prices.of(owed))) {
+            return Plan.refused(Verdict.OVER_BUDGET);
+        }
+        return new Plan(Verdict.DONE, () -> {
+            lost.endDoubtAboutRefundOf(seller, invoiceKey);
+            debts.put(refund.party(), key, owed);
+        });
     }
 
     private Plan putting(long creditor, ClaimKey key, Claim claim) {
-        return new Plan(Verdict.DONE, () -> claims.put(creditor, key, claim));
+        return new Plan(Verdict.DONE, () -> debts.put(creditor, key, claim));
     }
 }

@@ -134,6 +134,7 @@ public final class Target {
                     case "coops/*/accounts" -> list(Sorts.ACCOUNTS, number(name));
                     case "spaces/*/members" -> list(Sorts.MEMBERS, number(name));
                     case "spaces/*/moderators" -> list(Sorts.MODERATORS, number(name));
+                    case "spaces/*/invited" -> list(Sorts.INVITED, number(name));
                     case "spaces/*/listings" -> list(Sorts.LISTINGS, number(name));
                     case "spaces/*/records" -> list(Sorts.RECORDS, number(name), firstKey());
                     case "accounts/*/tenants" -> list(Sorts.TENANTS, account(name));
@@ -148,6 +149,7 @@ public final class Target {
                     case "accounts/*/debts" -> claims(Sorts.DEBTS, account(name));
                     case "accounts/*/offers" -> claims(Sorts.OFFERS, account(name));
                     case "accounts/*/settled" -> claims(Sorts.SETTLED, account(name));
+                    case "accounts/*/paid" -> claims(Sorts.PAID, account(name));
                     case "accounts/*/wards" -> list(Sorts.WARDS, account(name));
                     case "governance" -> read(new Query.OfGovernance());
                     case "receipts/*" -> new Request.FetchReceipt(Hash.fromHex(name));
