@@ -33,6 +33,8 @@ warnings, the landlord's search of the statement before each collection, and the
   run again: that reads the debt anew, and would pay on top of its first part. The page passes the check, since its dialog shows what is paid.
 - **A payment by hand is looked for again when the member confirms.** A transfer leaves no record but its line, so the ledger cannot refuse
   a link that was paid by hand meanwhile. This costs one more round trip. Two confirmations within the same second can still both pass.
+- **A link that the payer takes for one of the debts pays that debt,** and leaves no record of the link. So when it is opened again, the
+  dialog says that as much has been paid since it was made.
 - **Another's invoice cannot be read,** and a proof of it would show the creditor's balance. The page goes by the member's own payments,
   and sends what it takes to be paid. If others have paid, the ledger refuses and says how much, and the form then asks for the rest.
   My first version took that from the notice, and asked for the whole again as soon as the notice was closed. The browser's test found it.

@@ -59,6 +59,21 @@ test("a new link on the terms of a paid one is paid once, from two devices", asy
   expect((await bob.state())?.balance).toBe(976n);
 });
 
+test("a link that was taken for a month of rent says so when it is opened again", async ({ town }) => {
+  const [ann, landlord] = [await town.enrol(), await town.enrol()];
+  await ann.rentsFrom(landlord, "Rent", 50n);
+  const link = (await town.network.commons("link", "request", landlord.number, "50", "--reference", "Flat 3")).trim();
+  const anns = await ann.phone();
+  await anns.paste(link);
+  await anns.dialog.getByLabel(`“Rent” for ${monthWords(thisMonth())}`).check();
+  await expect(anns.dialog.locator(".notice")).toHaveCount(0);
+  await anns.confirm();
+  await anns.saved();
+
+  await anns.paste(link);
+  await expect(anns.dialog).toContainText("Since this link was made, you have paid them as much");
+});
+
 test("a request that is paid by hand while its dialog is open is not paid again", async ({ town }) => {
   const [bob, erin] = [await town.enrol(), await town.enrol()];
   const link = await town.network.commons("link", "request", erin.number, "12", "--reference", "Eggs");

@@ -6,11 +6,14 @@ import {
   hasKey,
   type KeyChange,
   keeps,
+  pause,
   type Stranded,
   strandedBy,
   toHex,
 } from "../src/index.ts";
 import type { Session } from "./session.ts";
+
+let retryMillis = 2_000;
 
 export const canOpenSpaces = async ({ key }: Session) => isSecureContext && (await key.openingSecret()) !== undefined;
 
@@ -36,8 +39,8 @@ export async function prepareFor(
   return strandedBy(session.member, { leaving: others, staying: readers }, session.connection.once);
 }
 
-/** Gives each of the account's other keys what it lacks, whoever added it. It is repeated, in this visit or a later one, until it has succeeded. */
-export async function finishHandOvers(session: Session): Promise<void> {
+/** Gives each of the account's other keys what it lacks, whoever added it. */
+async function handOverToAll(session: Session): Promise<void> {
   const { access, key: own, handedOver } = session;
   if (!access || !empowers(access, own.publicKey)) return;
   const others = access.keys.filter((key) => !equal(key, own.publicKey) && keeps(access, key));
@@ -47,4 +50,15 @@ export async function finishHandOvers(session: Session): Promise<void> {
     await handOverTo(session, key);
     handedOver.set(toHex(key), "yes");
   }
+}
+
+/**
+ * It is repeated, in this visit or a later one, until it has succeeded. The pause grows, since an action that the rules refuse uses up the
+ * account's allowance for those.
+ */
+export async function finishHandOvers(session: Session): Promise<void> {
+  await handOverToAll(session).catch(() => {
+    retryMillis *= 2;
+    return pause(retryMillis);
+  });
 }

@@ -47,6 +47,8 @@ interface Plan {
   readonly warnings?: readonly (string | false | undefined)[];
   readonly isRepeat?: boolean;
   readonly after?: Paid;
+  /** A payment of a link's amount since the link was made. */
+  readonly sinceMade?: Line;
   /** For when the member confirms, which may be long after the review. */
   readonly check?: () => Promise<void>;
 }
@@ -78,8 +80,11 @@ export async function reviewPayment(session: Session, payee: Payee, terms: Terms
   };
   if (meaning.kind !== "ask") return questionOf(own, payee, terms.amount, plan);
   const choice = debtChoice(meaning.offers, terms, detailsOf(plan));
+  // A link that was taken for one of the debts has no record of its own.
+  const taken =
+    plan.sinceMade && `Since this link was made, you have paid them as much, on ${when(plan.sinceMade.time)}.`;
   return {
-    ...questionOf(own, payee, terms.amount, plan, [choice.view]),
+    ...questionOf(own, payee, terms.amount, plan, [...warningsOf([taken]), choice.view]),
     async act() {
       const due = choice.chosen();
       await send(session, payee, due ? await planDue(own, due, terms.amount) : plan);
@@ -216,7 +221,7 @@ async function paymentLike(own: Governed, payee: Payee, { amount, reference }: T
   const unread = alike.find((line) => own.session.references.textOf(line) === undefined);
   const doubt =
     unread && `You paid them as much on ${when(unread.time)}, with a reference that this device cannot read.`;
-  return { same, doubt: lines ? doubt : NO_STATEMENT };
+  return { same, asMuch: alike[0], doubt: lines ? doubt : NO_STATEMENT };
 }
 
 const repeatWords = ({ time, position }: Paid) =>
@@ -224,11 +229,11 @@ const repeatWords = ({ time, position }: Paid) =>
 
 /** The ledger keeps no record of a transfer, so only the statement shows one that was made while the dialog was open. */
 const checkAgainst =
-  (shown: Paid | undefined, session: Session, payee: Payee, terms: Terms, since: bigint) => async () => {
+  (shown: readonly (Paid | undefined)[], session: Session, payee: Payee, terms: Terms, since: bigint) => async () => {
     // Without an answer the payment cannot be signed either, and the outbox says so.
     const own = await session.read(session.account).catch(() => undefined);
     const { same } = own ? await paymentLike(own, payee, terms, since) : {};
-    if (same && same.position !== shown?.position)
+    if (same && !shown.some((each) => each?.position === same.position))
       throw new RangeError(`Nothing was sent: the very same has been paid meanwhile, on ${when(same.time)}.`);
   };
 
@@ -252,7 +257,7 @@ async function planTransfer(own: Governed, payee: Payee, terms: Terms, since: bi
     warnings: [earlier ? repeatWords(earlier) : doubt],
     isRepeat: earlier !== undefined,
     after,
-    check: checkAgainst(same, session, payee, terms, since),
+    check: checkAgainst([same, after], session, payee, terms, since),
   };
 }
 
@@ -265,7 +270,7 @@ async function planLink(own: Governed, payee: Payee, terms: Terms): Promise<Plan
   // What was paid before the link was made was for something else.
   const since = book.isDated(request) ? (made + 1n) * 1000n : 0n;
   const asOfOld = { kind: "payRequest", recipient: payee.account, amount, reference, made } as const;
-  const [{ same, doubt }, old] = await Promise.all([
+  const [{ same, asMuch, doubt }, old] = await Promise.all([
     paymentLike(own, payee, terms, since),
     paymentOfOldRequest(client, account, asOfOld, once),
   ]);
@@ -276,8 +281,11 @@ async function planLink(own: Governed, payee: Payee, terms: Terms): Promise<Plan
     warnings: [earlier ? repeatWords(earlier) : doubt],
     isRepeat: earlier !== undefined,
     after: old,
+    sinceMade: since > 0n ? asMuch : undefined,
     // The ledger itself refuses a second payment of the link.
     check: async () =>
-      (await book.hasPaid(request).catch(() => true)) ? undefined : checkAgainst(same, session, payee, terms, since)(),
+      (await book.hasPaid(request).catch(() => true))
+        ? undefined
+        : checkAgainst([same], session, payee, terms, since)(),
   };
 }
