@@ -79,11 +79,11 @@ class NamedPaymentsTest {
 
     @Test
     void eachLinkIsPaidOnceFromWhicheverDevice() {
-        String first = paying(request("Eggs", 12, -60), 12);
+        String first = paying(request("Eggs", 12, 0), 12);
         network.succeeds(first);
         assertThat(onThePhone(first).output()).contains("paid already");
 
-        String second = paying(request("Eggs", 12, -30), 12);
+        String second = paying(request("Eggs", 12, 1), 12);
         assertThat(network.succeeds("link show " + first.split(" ")[2] + " --for alice"))
                 .contains("has paid it already");
         assertThat(network.succeeds("link show " + second.split(" ")[2] + " --for alice"))
@@ -113,7 +113,7 @@ class NamedPaymentsTest {
 
     @Test
     void aRequestThatWasPaidByHandIsNotPaidByItsLink() {
-        String link = paying(request("Eggs", 12, -60), 12);
+        String link = paying(request("Eggs", 12, 0), 12);
         assertThat(onThePhone("pay 1-95 12 --reference Eggs --as alice").exitCode())
                 .isZero();
 

@@ -19,14 +19,15 @@ class SecondDeviceTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "Eggs"})
     void noRequestIsPaidAgainBeforeTheOtherDevicesPaymentIsShown(String reference, @TempDir Path folder)
-            throws IOException {
+            throws IOException, InterruptedException {
         try (var network = new SmallNetwork(folder, true)) {
             var phone = new Wallet(folder.resolve("phone"));
             phone.save(network.wallet().network());
             phone.link(network.wallet().key("alice"), 0);
-            long now = Instant.now().getEpochSecond();
-            network.succeeds(paying(network, reference, now - 7 * 86_400));
-            String thisWeek = paying(network, reference, now - 60);
+            long made = Instant.now().getEpochSecond();
+            network.succeeds(paying(network, reference, made));
+            Thread.sleep(2_000); // The next link is made after that payment, and before its own.
+            String thisWeek = paying(network, reference, Instant.now().getEpochSecond() - 1);
             new Terminal(folder).succeeds("phone", thisWeek);
 
             assertThat(network.fails(thisWeek)).contains("paid already");
