@@ -9,6 +9,7 @@ import coop.tidewater.ledger.rules.payments.EndedRents;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -134,14 +135,26 @@ public final class AccessRules {
         if (motion instanceof Motion.Grant(Mandate.Monthly rent) && (isClosed(rent.recipient()) || isClosed(ward))) {
             return Verdict.ACCOUNT_CLOSED;
         }
-        return change(signer, ward, voter -> {
-            Voter.Result result = withoutBackdating(ward, voter.vote(ward, motion));
-            return result.verdict() == Verdict.DONE
-                            && motion instanceof Motion.Grant(Mandate.Monthly rent)
-                            && hasASettledMonth(ward, rent)
-                    ? new Voter.Result(Verdict.NOT_DUE, result.access())
-                    : result;
-        });
+        return change(
+                signer,
+                ward,
+                voter -> withoutEscape(
+                        ward,
+                        motion,
+                        withoutSettledMonths(ward, motion, withoutBackdating(ward, voter.vote(ward, motion)))));
+    }
+
+    /** Officers cannot be rid of their voters by ceasing to be a treasury. */
+    private Voter.Result withoutEscape(long ward, Motion motion, Voter.Result result) {
+        boolean escapes = result.verdict() == Verdict.DONE
+                && motion instanceof Motion.Appoint(Board board)
+                && !board.areOfficers()
+                && electorate.accessOf(ward).board().areOfficers()
+                && trees.of(Sorts.CONSTITUTION, ward)
+                        .get(true)
+                        .flatMap(Constitution::bylaws)
+                        .isPresent();
+        return escapes ? new Voter.Result(Verdict.BYLAWS_STAND, result.access()) : result;
     }
 
     private boolean isClosed(long account) {
@@ -164,7 +177,15 @@ public final class AccessRules {
                 .reduce(Months.earliestAt(electorate.timeMillis()), Math::min));
     }
 
-    /** It would owe that month again. */
+    /** A rent that would owe a settled month again is refused. */
+    private Voter.Result withoutSettledMonths(long ward, Motion motion, Voter.Result result) {
+        return result.verdict() == Verdict.DONE
+                        && motion instanceof Motion.Grant(Mandate.Monthly rent)
+                        && hasASettledMonth(ward, rent)
+                ? new Voter.Result(Verdict.NOT_DUE, result.access())
+                : result;
+    }
+
     private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
         long firstMonth = asGranted(rent, electorate.accessOf(payer)).nextMonth();
         return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth)
