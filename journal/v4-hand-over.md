@@ -36,6 +36,9 @@ I took it that a device could tell which references it had passed on. It could n
 each repeat would have sent all again. A share is now sealed for its sender's present key too. An older share that the
 checking device cannot read counts for the key that leaves and not for one that stays, so doubt refuses the removal.
 
+My first version checked every vote that removes a key. The test of a thief who strikes first then failed: a key that is being voted out
+may not read the account, so the owner's claim was refused with "try again later". Such a key now votes unchecked, and the dialog says so.
+
 ## Limits
 
 Guardians hold none of the account's keys and may not read its statement, so their recovery checks nothing. The notes are

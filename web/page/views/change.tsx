@@ -8,6 +8,7 @@ import {
   forecast,
   hasKey,
   type KeyChange,
+  keeps,
   type Motion,
   type Stranded,
 } from "../../src/index.ts";
@@ -92,7 +93,10 @@ export async function reviewChange(
   }
   const what = motion ? motionWords(motion, access) : operationWords(change);
   const keys = { leaving: expected.removedKeys, staying: expected.keptKeys };
-  const changesOwnKeys = account === session.account && (!isVote || keys.leaving.length > 0);
+  const removesOrAdds = account === session.account && (!isVote || keys.leaving.length > 0);
+  // A key that is being voted out may neither read nor hand over, and its vote may be the owner's only defence against a thief.
+  const isContested = !keeps(access, session.key.publicKey);
+  const changesOwnKeys = removesOrAdds && !isContested;
   const loss = signal<Loss>(changesOwnKeys && isVote ? "refused" : "unasked");
   return {
     title: sentence(account === session.account ? what : `for ${accountName(account)}: ${what}`).replace(/\.$/, "?"),
@@ -100,6 +104,9 @@ export async function reviewChange(
       ...introduction,
       ...surprisesOf(expected, motion, access).map((words) => <Warning key={words}>{words}</Warning>),
       ...timingOf(expected, access),
+      removesOrAdds &&
+        isContested &&
+        "While this device is being voted out, it cannot tell whether only the others open some closed posts or sealed references.",
       <AcceptLoss key="loss" loss={loss} words={ALL_THE_SAME[isVote ? "removal" : change.kind]} />,
     ],
     button,

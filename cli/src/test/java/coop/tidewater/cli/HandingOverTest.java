@@ -99,6 +99,18 @@ class HandingOverTest {
         }
     }
 
+    @Test
+    void anOwnerWhomAThiefIsVotingOutClaimsTheAccountWithoutAnyCheck() throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("key new stolen");
+            network.succeeds("key add stolen --as alice");
+            network.succeeds("access recover stolen --as stolen");
+            keepOnly("alice", network);
+
+            assertThat(network.succeeds("access recover alice --as alice")).contains("locked");
+        }
+    }
+
     private static long positionOf(SmallNetwork network) throws IOException {
         Wallet wallet = network.wallet();
         try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {

@@ -9,6 +9,7 @@ import coop.tidewater.client.Cards;
 import coop.tidewater.client.KeyChange;
 import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +37,8 @@ final class HandOver {
     void prepare(Acting acting, Session session, UnaryOperator<List<PublicKey>> change, String deed) {
         Wallet.Key key = acting.key();
         PublicKey own = key.secret().publicKey();
-        List<PublicKey> before = acting.sends() ? keysOf(session, acting.signersAccount()) : List.of();
-        if (!before.contains(own)) {
+        List<PublicKey> before = acting.sends() ? keysBeside(own, session, acting.signersAccount()) : List.of();
+        if (before.isEmpty()) {
             return;
         }
         List<PublicKey> staying = change.apply(before);
@@ -72,10 +73,16 @@ final class HandOver {
         }
     }
 
-    private static List<PublicKey> keysOf(Session session, long account) {
+    /**
+     * The account's keys, or none unless it keeps that one. A key that is being voted out may neither read nor hand over, and its vote may be
+     * the owner's only defence against a thief.
+     */
+    private static List<PublicKey> keysBeside(PublicKey own, Session session, long account) {
         var now = Cards.of(session.client(), account).join();
         return now.value()
-                .map(card -> card.accessAt(now.block().timeMillis()).keys())
+                .map(card -> card.accessAt(now.block().timeMillis()))
+                .filter(access -> access.keeps(own))
+                .map(Access::keys)
                 .orElse(List.of());
     }
 
