@@ -282,25 +282,57 @@ export function creditOf(operation: Operation): { recipient: bigint; amount: big
   return { recipient: paying.recipient, amount: paying.amount, isIssued: paying.kind === "issue" };
 }
 
+/** Which of a network's histories something is meant for: the first eight bytes of the hash of the restart that began it. */
+export const HistoryId = where(fixed(8), (mark) => mark.some((part) => part > 0), "the first history is named");
+
+/** In place of `VERSION`, in an action that names a later history than the first. */
+const AFTER_A_RESCUE = 4;
+
+interface Format {
+  readonly version: number;
+  readonly networkTag: Uint8Array;
+  /** Absent until the network's first rescue under version 4. */
+  readonly history?: Uint8Array;
+}
+
+/** Those fields, after the ones that every action begins with. */
+function behindFormat<T extends object>(rest: Codec<T>): Codec<Format & T> {
+  const Start = record({
+    version: where(octet, (first) => first === VERSION || first === AFTER_A_RESCUE, "the action's version is unknown"),
+    networkTag: fixed(4),
+  });
+  return {
+    read(reader) {
+      const start = Start.read(reader);
+      return { ...start, ...(start.version === VERSION ? {} : { history: HistoryId.read(reader) }), ...rest.read(reader) };
+    },
+    encode: (action) =>
+      concat(Start.encode(action), ...(action.history ? [HistoryId.encode(action.history)] : []), rest.encode(action)),
+  };
+}
+
 const signedFields = {
-  version: where(octet, (version) => version === VERSION, "the action's version is unknown"),
-  networkTag: fixed(4),
+  
   signer: varint,
   key: Key,
   number: where(varint, (number) => number < 2n ** 62n, "the action's number is too large"),
   expiry: varint,
   operation: Operation,
 };
-const Unsigned = record(signedFields);
+const Unsigned = behindFormat(record(signedFields));
 
-export const Action = record({ ...signedFields, signature: Signature });
+export const Action = behindFormat(record({ ...signedFields, signature: Signature }));
 export type Action = Decoded<typeof Action>;
 
-export type Intention = Pick<Action, "signer" | "number" | "expiry" | "operation">;
+export type Intention = Pick<Action, "signer" | "number" | "expiry" | "operation"> & {
+  /** `verifier.history`. Without it, an action holds only in a network that was never rescued. */
+  readonly history?: Uint8Array | undefined;
+};
 
-export async function signAction(network: Uint8Array, key: Signer, intention: Intention): Promise<Action> {
+export async function signAction(network: Uint8Array, key: Signer, { history, ...intention }: Intention): Promise<Action> {
   const numbers = { signer: whole(intention.signer), number: whole(intention.number), expiry: whole(intention.expiry) };
-  const unsigned = { version: VERSION, networkTag: network.slice(0, 4), key: key.publicKey, ...intention, ...numbers };
+  const format = history ? { version: AFTER_A_RESCUE, history } : { version: VERSION };
+  const unsigned = { ...format, networkTag: network.slice(0, 4), key: key.publicKey, ...intention, ...numbers };
   const signature = await key.sign(concat(text.encode("commons/action/1"), network, Unsigned.encode(bare(unsigned))));
   return { ...unsigned, signature };
 }

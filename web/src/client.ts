@@ -38,8 +38,7 @@ export interface ClientOptions {
   readonly leastPatienceMillis?: number;
 }
 
-/** PROTOCOL.md, section 3. The spread is short, so that such an action counts as old after the next rescue. */
-const AFTER_A_RESCUE = { blocks: 1n << 18n, life: 21n * 60_000n, spread: 60_000n };
+
 
 /** Submits and reads through any node that answers, and returns only what it has verified (PROTOCOL.md, section 8). */
 export class Client {
@@ -48,7 +47,7 @@ export class Client {
   readonly #keys = new ReadingKeys();
   #seen: Seen;
   #newestBlockTime = 0n;
-  #newestBlockHeight = 0n;
+  
 
   constructor({ network, nodes, position = 0n, leastPatienceMillis = LEAST_PATIENCE_MILLIS }: ClientOptions) {
     this.verifier = Verifier.of(network);
@@ -106,7 +105,7 @@ export class Client {
 
   /**
    * Whether a rescue has given up the block of a receipt that was verified once, as of this client's last read. The action is then
-   * as if it had never been sent: submit the same bytes again.
+   * as if it had never been sent, and has expired. Check that its numbers still stand for the same things, and sign it anew.
    */
   isGivenUp(block: CertifiedHeader): boolean {
     return this.verifier.isGivenUp(block);
@@ -255,14 +254,10 @@ export class Client {
    * An expiry that is at least that far off, whether our clock is wrong or the ledger's. It also makes an action's bytes
    * new, whatever a node has shown us, so it takes some of our clock even when block time is ahead and may stand still.
    * It ends in a mark, or two equal payments that got one number at one moment would be one, with a receipt for each.
-   * Soon after a rescue it is later than any from before, which lets the action name what was made since.
    */
   expiryAfter(lifeMillis: number): bigint {
-    const [own, asked] = [BigInt(Date.now()), whole(lifeMillis, "lifeMillis")];
-    const restart = (this.verifier.version ?? 0n) >= 3n && this.lastRestart();
-    const isSoon = restart && this.#newestBlockHeight - restart.height < AFTER_A_RESCUE.blocks;
-    const { life, spread } = isSoon && asked < AFTER_A_RESCUE.life ? AFTER_A_RESCUE : { life: asked, spread: asked };
-    const least = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % spread));
+    const [own, life] = [BigInt(Date.now()), whole(lifeMillis, "lifeMillis")];
+    const least = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % life));
     const expiry = (least / MARKS + 1n) * MARKS + (nextMark++ % MARKS);
     return expiry < LATEST_TIME ? expiry : LATEST_TIME;
   }
@@ -285,14 +280,14 @@ export class Client {
 
   #closureOf(action: Action, { reply, anchor }: Claim): ActionClosed["how"] {
     prove(reply.kind === "closed", "reply", "the reply does not answer the action");
-    const { value: isSpent, time } = this.verifier.checkAnswer(
+    const { value: isSpent } = this.verifier.checkAnswer(
       queries.isSpent(action.signer, action.number),
       reply.proof,
       anchor,
       0n,
     );
     if (isSpent) return "already-used";
-    prove(action.expiry > 0n && time > action.expiry, "reply", "the action is said to be closed, but is not");
+    prove(this.verifier.hasExpired(action, anchor.header), "reply", "the action is said to be closed, but is not");
     return "expired";
   }
 
@@ -303,7 +298,7 @@ export class Client {
       "position",
       "it knows nothing of a rescue that was seen before",
     );
-    if (time >= this.#newestBlockTime) [this.#newestBlockTime, this.#newestBlockHeight] = [time, header.height];
+    if (time > this.#newestBlockTime) this.#newestBlockTime = time;
     const marks = [{ branch: this.verifier.branch, position, time }];
     this.#seen = joined(this.#seen, { promised: 0n, marks }, this.verifier);
   }

@@ -67,6 +67,7 @@ export {
   invitationOf,
   inviteMember,
   isNameOf,
+  namesItsMaker,
   Link,
   type LinkOf,
   type NameCard,

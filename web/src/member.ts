@@ -63,7 +63,8 @@ export class Member {
 
   signAs(number: bigint, operation: Operation): Promise<Action> {
     const expiry = this.client.expiryAfter(ACTION_LIFE_MILLIS);
-    return signAction(this.client.verifier.network, this.key, { signer: this.account, number, expiry, operation });
+    const { network, history } = this.client.verifier;
+    return signAction(network, this.key, { history, signer: this.account, number, expiry, operation });
   }
 
   /**

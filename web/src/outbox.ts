@@ -2,7 +2,7 @@
 import { Action, actionId, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
-import { namesOnlyOlderThings } from "./numbered.ts";
+
 import { asSearched, paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
@@ -24,13 +24,12 @@ export interface OutboxStore extends Notes {
 
 /**
  * A receipt's verdict says whether the rules allowed the action. One that has `expired` or was `displaced` never happened and never
- * will. `already-used`: its number is used, and no node would say by which action. `withheld`: a rescue has undone it, and it was not
- * sent again, because a number in it may now be that of another account, space, post or poll.
+ * will. `already-used`: its number is used, and no node would say by which action. 
  */
 export type Delivery =
   | { readonly kind: "waiting"; readonly setback?: Setback }
   | { readonly kind: "receipted"; readonly entry: Entry }
-  | { readonly kind: ActionClosed["how"] | "displaced" | "withheld" };
+  | { readonly kind: ActionClosed["how"] | "displaced"  };
 
 export interface Errand {
   readonly id: string;
@@ -83,6 +82,8 @@ export interface Collected {
   readonly fate: Delivery | { readonly kind: "looks paid"; readonly doubt: LooksPaid };
 }
 
+const LOOK_AGAIN_MILLIS = 10_000;
+
 const notSent = (error: unknown) => Promise.reject(new NotSent(error));
 const idOf = (action: Action) => toHex(actionId(action));
 const isDone = ({ fate }: Errand) =>
@@ -123,7 +124,7 @@ export class Outbox {
     return Promise.all(this.stored().map((action) => this.#deliver(action)));
   }
 
-  /** Sends again, in their order, the newest actions whose receipts a rescue has given up. Most will have expired, and some are withheld. */
+  /** Settles, in their order, the newest actions whose receipts a rescue has given up. From version 4 on, all of them have expired. */
   async resumeGivenUp(): Promise<Errand[]> {
     const deliveries: Promise<Errand>[] = [];
     for (const { action, receipt } of await this.#receipts.givenUp()) {
@@ -234,8 +235,7 @@ export class Outbox {
       await this.#fileLate(idOf(action)).catch(notSent);
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
-      // The member now asks for it with the numbers that hold today.
-      if (fate === "withheld") this.#deliveries.delete(idOf(action));
+      
       this.#deliver(action);
       throw new AlreadyWaiting(action);
     }
@@ -272,7 +272,8 @@ export class Outbox {
       show({ kind: "waiting" });
     }
     await turn;
-    if (errand.givenUp && (await this.#mayHitAnother(errand.action))) return show({ kind: "withheld" });
+    
+    if (errand.givenUp) await this.#outlive(errand.action);
     const fate = await this.#finalFate(errand.action, (setback) => {
       this.options.onSetback?.(setback);
       show({ kind: "waiting", setback });
@@ -287,12 +288,14 @@ export class Outbox {
     return settled;
   }
 
-  async #mayHitAnother(lost: Action): Promise<boolean> {
-    const { client } = this.member;
+  
+
+  /** A lost action may name what is now another's. Before version 4 the ledger may still take it, so it is not sent while it is open. */
+  async #outlive(lost: Action): Promise<void> {
     const untilAnswered = { patienceMillis: Infinity, signal: this.options.signal };
-    const isSafe = await namesOnlyOlderThings(client, lost.operation, untilAnswered).catch(() => false);
-    if (isSafe) return false;
-    return ((await fateOf(client, lost, untilAnswered).catch(() => undefined))?.kind ?? "open") === "open";
+    while ((await fateOf(this.member.client, lost, untilAnswered)).kind === "open") {
+      await pause(LOOK_AGAIN_MILLIS, this.options.signal);
+    }
   }
 
   /** An action that was stored long ago may have been applied, though no node has its receipt at hand any more. */

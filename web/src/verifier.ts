@@ -147,6 +147,34 @@ export class Verifier {
     return this.#leftBranches.has(toHex(branch.hash));
   }
 
+  /** What new actions and links name. It is undefined until the network's first rescue under version 4. */
+  get history(): Uint8Array | undefined {
+    const restart = this.#beginningsOfHistories().at(-1);
+    return restart && this.#historyAfter(restart);
+  }
+
+  /** The restart that ended that history, if one that this verifier knows did. */
+  endOfHistory(history: Uint8Array | undefined): Header | undefined {
+    const restarts = this.#beginningsOfHistories();
+    if (!history) return restarts[0];
+    const begun = restarts.findIndex((restart) => equal(this.#historyAfter(restart), history));
+    return begun < 0 ? undefined : restarts[begun + 1];
+  }
+
+  /** Whether no block after that one can give the action a position, since its expiry is past or a rescue has ended its history. */
+  hasExpired({ expiry, history }: Pick<Action, "expiry" | "history">, { time, height }: Header): boolean {
+    const end = this.endOfHistory(history);
+    return (expiry > 0n && time > expiry) || (end !== undefined && height >= end.height);
+  }
+
+  #beginningsOfHistories(): Header[] {
+    return this.restartsFrom(0n).filter(({ epoch }) => this.roster(epoch).version >= 4n);
+  }
+
+  #historyAfter(restart: Header): Uint8Array {
+    return blockHash(this.network, restart).slice(0, 8);
+  }
+
   /** The blocks with which rescues have ended that epoch or later ones, the oldest first. */
   restartsFrom(epoch: bigint): Header[] {
     this.#restarts ??= this.#changes.map((_, at) => this.#endOf(at) as Header).filter(isRestart);

@@ -120,7 +120,7 @@ export const checks = {
       if (id && ACCUSATIONS.includes(code) && !history.sent.get(id).flaw) yield { goodActionCalledBad: problem };
     }
     for (const [id, taken] of copiesTaken) if (taken === 0 && history.placeOf.has(id)) yield { alwaysRefusedYetApplied: id };
-    for (const closed of history.all('closed')) if (closed.why === 'expired' && history.placeOf.has(closed.id)) yield { closedYetApplied: closed };
+    for (const closed of history.all('closed')) if (closed.why !== 'used' && history.placeOf.has(closed.id)) yield { closedYetApplied: closed };
   },
 
   *'P4 reads never go back'(history) {

@@ -158,8 +158,10 @@ const operation = (r) =>
     127: () => ({ kind: 'writeRecords', space: r.varint(), writes: r.list(recordWrite), fee: r.optional(fee), turn: r.optional(number) }),
   });
 
+const format = (version, r) => ({ version, networkTag: r.hex(4), history: version === 4 ? r.hex(8) : undefined });
+
 export const action = (r) => ({
-  version: r.octet(), networkTag: r.hex(4), signer: r.varint(), key: r.hex(), number: r.varint(), expiry: r.varint(),
+  ...format(r.octet(), r), signer: r.varint(), key: r.hex(), number: r.varint(), expiry: r.varint(),
   operation: operation(r), signature: r.take(64),
 });
 

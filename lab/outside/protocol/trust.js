@@ -8,6 +8,10 @@ const RECHECKED_SHARE = 0.02;
 
 export const supermajority = (seats) => Math.floor((2 * seats) / 3) + 1;
 
+/** Its one position holds a ruling that names nobody, and it ends the epoch. */
+const isRestart = ({ height, actionCount, actionsRoot, nextRoster }) =>
+  Boolean(nextRoster) && actionCount === 1 && actionsRoot === sha256(octet(0), fromHex(sha256(octet(2), varint(height), octet(0), octet(0))), octet(0), octet(0));
+
 export class Trust {
   #firstChecks = new Map();
   #genesisHeader;
@@ -38,9 +42,21 @@ export class Trust {
     demand(next.version >= this.rosters[header.epoch].version, 'the version falls');
     this.rosters[next.epoch] ??= next;
     const id = this.rosters[header.epoch].version === 1 ? sha256(text('commons/epoch/2'), fromHex(this.starts[header.epoch].id), fromHex(header.hash)) : header.hash;
-    this.starts[next.epoch] ??= { ...header, id };
+    const begins = isRestart(header) && this.rosters[header.epoch].version >= 4;
+    this.starts[next.epoch] ??= { ...header, id, history: begins ? header.hash.slice(0, 16) : this.starts[header.epoch].history };
     demand(this.starts[next.epoch].hash === header.hash, 'an epoch has two ends');
     return header;
+  }
+
+  /** What an action must name now. Undefined until the first rescue under version 4. */
+  get history() {
+    return this.starts.at(-1).history;
+  }
+
+  /** Whether a rescue had ended that history by the block at that height. */
+  hasEnded(history, height) {
+    const begun = this.starts.filter((start) => start.height <= height).map((start) => start.history);
+    return begun.includes(history) && begun.at(-1) !== history;
   }
 
   async #holds(hash, header, { signers, signature }) {

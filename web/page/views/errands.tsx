@@ -35,13 +35,7 @@ function report({ action, fate }: Errand, voted: Access | undefined): Report {
         detail:
           "Something else that this account did took its place, and now it never can happen. Unless that was the same, it is safe to do it again.",
       };
-    case "withheld":
-      return {
-        tone: "bad",
-        headline: "Not done",
-        detail:
-          "It was not sent again, because an account, space, post or poll that it names may now be another. Check that before you do it again.",
-      };
+    
     case "already-used":
       return {
         tone: "bad",

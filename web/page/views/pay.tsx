@@ -27,7 +27,7 @@ import type { Session } from "../session.ts";
 import { knownUnit } from "../unit.ts";
 import { amountLabel, credits } from "../words.ts";
 import { Code } from "./codes.tsx";
-import { type Payee, PayeeName, payeeOf } from "./payee.tsx";
+import { makerOf, type Payee, PayeeName, payeeOf } from "./payee.tsx";
 import { reviewPayment, type Terms } from "./payment.tsx";
 
 const termsIn = (field: Fields): Terms => ({
@@ -104,7 +104,7 @@ export function Requested({ session, link }: Omit<RequestProps, "payee">) {
   const View = link.amount > 0n && !isOwn ? (claimCodeIn(link.made) ? Invoice : Bill) : Contact;
   return (
     <Card title={isOwn ? "Your name" : "Pay"} class="narrow">
-      <Loaded load={() => payeeOf(session, link.account, link.card)}>
+      <Loaded load={() => makerOf(session, link)}>
         {(payee) => <View session={session} link={link} payee={payee} />}
       </Loaded>
     </Card>

@@ -19,7 +19,7 @@ public sealed interface Fate {
     /** Another action used its number, so it never was applied and never will be. */
     record Displaced(Action rival, Receipt rivalsReceipt) implements Fate {}
 
-    /** It expired, or its number was retired unused: it never was applied and never will be. */
+    /** It expired, as every action does at a rescue, or its number was retired unused: it never was applied and never will be. */
     record Lapsed() implements Fate {}
 
     /** It had no position as of that block, and may yet get one. */
@@ -30,7 +30,7 @@ public sealed interface Fate {
         Reading<NumberedAccount> now = client.readNewest(new Query.OfNumber(action.signer(), action.number()))
                 .join();
         if (now.value().filter(signer -> signer.use() != UsedNumbers.Use.FREE).isEmpty()) {
-            return action.hasExpiredAt(now.block().timeMillis()) ? new Lapsed() : new Open(now.block());
+            return client.hasExpired(action, now.block()) ? new Lapsed() : new Open(now.block());
         }
         Optional<Response.Entry> user;
         try {

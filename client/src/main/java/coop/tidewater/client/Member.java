@@ -27,7 +27,7 @@ public final class Member {
     private final AtomicLong nextNumber;
     private final LedgerClock clock;
 
-    /** For signing with no node at hand, by the device's clock alone. Otherwise use {@link LedgerClient#member}. */
+    /** For signing with no node at hand, by the device's clock alone. Otherwise use {@link LedgerClient#member}, or after a rescue {@link LedgerClock#after}. */
     public Member(Hash network, long account, SigningKey key, long nextNumber) {
         this(network, account, key, nextNumber, new LedgerClock());
     }
@@ -54,7 +54,7 @@ public final class Member {
         int gap = operation instanceof Operation.Vote(long ward, Motion.Halt _) && ward == account
                 ? DICE.nextInt(MAX_GAP)
                 : 0;
-        return Action.sign(network, account, key, nextNumber.getAndAdd(gap + 1L) + gap, expiryMillis, operation);
+        return Action.sign(network, clock.history(), account, key, nextNumber.getAndAdd(gap + 1L) + gap, expiryMillis, operation);
     }
 
     /** For a steward: vouches for the name of an account of their co-op. Nothing is sent. */

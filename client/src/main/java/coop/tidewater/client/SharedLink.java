@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.NewKey;
@@ -51,6 +52,7 @@ public sealed interface SharedLink {
             case 2 -> PaymentRequest.decode(in, false);
             case 3 -> new Device(in.varint(), NewKey.decode(in));
             case 4 -> PaymentRequest.decode(in, true);
+ case 5 -> PaymentRequest.decodeAfterARescue(in);
             default -> throw new MalformedException("a link is of an unknown kind");
         };
     }
@@ -163,10 +165,10 @@ public sealed interface SharedLink {
     /**
      * @param amount 0 if the payer chooses. Such a link is also how a name is handed on
      * @param madeSecond tells the request from another for the same thing. 0 if the link does not say
+     * @param history in which it was made. Before paying, ask whether it {@linkplain #namesItsMaker names its maker} still
      */
     record PaymentRequest(
-            int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond)
-            implements SharedLink {
+            int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond, HistoryId history) implements SharedLink {
         public PaymentRequest {
             MalformedException.require(
                     amount >= 0
@@ -174,6 +176,20 @@ public sealed interface SharedLink {
                                     <= Operation.Transfer.MAX_REFERENCE_BYTES,
                     "a request's amount is not negative, and its reference has at most "
                             + Operation.Transfer.MAX_REFERENCE_BYTES + " bytes");
+        }
+
+        /** For a network that was never rescued, or an account that is older than its rescues. */
+        public PaymentRequest(int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond) {
+            this(networkTag, account, card, amount, reference, madeSecond, HistoryId.FIRST);
+        }
+
+        public PaymentRequest madeIn(HistoryId other) {
+            return new PaymentRequest(networkTag, account, card, amount, reference, madeSecond, other);
+        }
+
+        /** False if a rescue may have given its account's number to somebody else since. It blocks. */
+        public boolean namesItsMaker(LedgerClient client) {
+            return client.isSameAccount(account, history).join();
         }
 
         public static int tagOf(Hash network) {
@@ -185,6 +201,11 @@ public sealed interface SharedLink {
             return amount == 0
                     ? new Operation.Transfer(account, credits, reference)
                     : new Operation.PayRequest(account, credits, reference, madeSecond);
+        }
+
+        private static PaymentRequest decodeAfterARescue(Decoder in) {
+            HistoryId history = HistoryId.decodeLater(in);
+            return decode(in, true).madeIn(history);
         }
 
         private static PaymentRequest decode(Decoder in, boolean isDated) {
@@ -199,13 +220,17 @@ public sealed interface SharedLink {
 
         @Override
         public void encode(Encoder out) {
-            out.octet(madeSecond > 0 ? 4 : 2)
-                    .raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
+            if (history.isFirst()) {
+                out.octet(madeSecond > 0 ? 4 : 2);
+            } else {
+                history.encodeLater(out.octet(5));
+            }
+            out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
             out.varint(account).flag(card.isPresent());
             card.ifPresent(found -> found.encode(out));
             out.varint(amount).text(reference);
-            if (madeSecond > 0) {
-                out.varint(madeSecond);
+            if (madeSecond > 0 || !history.isFirst()) {
+ out.varint(madeSecond);
             }
         }
     }

@@ -139,7 +139,7 @@ public final class ClaimCommands {
                         Optional.empty(),
                         bill.amount(),
                         invoice.claim().name(),
-                        invoice.code().asMade()),
+                        invoice.code().asMade(), party.acting.history()),
                 page);
     }
 

@@ -54,7 +54,7 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
                 while (true) {
                     RunPlan current = plan;
                     IntFunction<Action> actionOf =
-                            row -> current.sign(row, sheet.rows().get(row).operation(), key.secret());
+                            row -> current.sign(row, sheet.rows().get(row).operation(), key.secret(), session.client().clock().history());
                     sender.send(sheet.rows().size(), actionOf);
                     List<Integer> displaced = lookUpUnknown(results, current, actionOf, log);
                     if (displaced.isEmpty()) {

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.sheet;
 
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -36,8 +37,8 @@ record RunPlan(RunSubject subject, long highestNumber, long expiryMillis, Map<In
         return new RunPlan(subject, highestNumber, expiryMillis, numbers);
     }
 
-    Action sign(int row, Operation operation, SigningKey key) {
-        return Action.sign(subject.network(), subject.account(), key, numberOf(row), expiryMillis, operation);
+    Action sign(int row, Operation operation, SigningKey key, HistoryId history) {
+        return Action.sign(subject.network(), history, subject.account(), key, numberOf(row), expiryMillis, operation);
     }
 
     boolean made(Action action, int row) {

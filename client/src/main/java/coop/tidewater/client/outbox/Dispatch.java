@@ -43,7 +43,7 @@ record Dispatch(LedgerClient client, Action action) {
     boolean isClosed() {
         Reading<NumberedAccount> now = client.readNewest(new Query.OfNumber(action.signer(), action.number()))
                 .join();
-        return action.hasExpiredAt(now.block().timeMillis())
+        return client.hasExpired(action, now.block())
                 || now.value()
                         .filter(signer -> signer.use() != UsedNumbers.Use.FREE)
                         .isPresent();

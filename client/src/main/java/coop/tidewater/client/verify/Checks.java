@@ -1,5 +1,7 @@
 package coop.tidewater.client.verify;
 
+import java.util.function.Supplier;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
@@ -23,13 +25,13 @@ import java.util.function.Predicate;
 public final class Checks {
     private Checks() {}
 
-    public static Receipt submitted(Action action, Response response) {
+    public static Receipt submitted(Action action, Response response, Supplier<Lineage> lineage) {
         if (response instanceof Response.Closed closed) {
-            Standing standing = closed.standingOf(action);
+            Standing standing = closed.standingOf(action, lineage.get());
             throw switch (standing) {
                 case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
                     new ActionClosedException(action, standing, closed.signer().position());
-                case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN ->
+                case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN, OTHER_HISTORY ->
                     LedgerException.forged("the action may still be applied");
             };
         }

@@ -75,7 +75,7 @@ final class DeviceNodes implements NodeApi {
                 : Optional.empty();
         shared.tell(
                 send(action.signer(), node, new Request.Submit(action.toItem(), isRepeat), onTaken, listener),
-                response -> SocketNodes.replyFor(Checks.submitted(action, response)),
+                response -> SocketNodes.replyFor(Checks.submitted(action, response, shared::lineage)),
                 node,
                 listener);
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.execution;
 
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.BlockRules;
 import coop.tidewater.ledger.rules.CertifiedRecords;
@@ -30,12 +31,11 @@ final class LiveRulebook implements Rulebook {
     }
 
     @Override
-    public Standing standing(Action action, CertifiedRecords records) {
+    public Standing standing(Action action, Histories histories, CertifiedRecords records) {
         return Standing.of(
                 action,
                 records.get(StateTable.ACCOUNTS, action.signer())
-                        .map(signer -> NumberedAccount.of(signer, action.number(), pagesIn(records))),
-                records.timeMillis());
+                        .map(signer -> NumberedAccount.of(signer, action.number(), pagesIn(records))), records.timeMillis(), histories);
     }
 
     @Override

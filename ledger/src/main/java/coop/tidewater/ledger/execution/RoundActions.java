@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.execution;
 
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
@@ -31,7 +32,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
         state.prefetchAccounts(signersInSpaces(actions));
         RoundTouches rationed = Rulebook.of(block.committee().roster()).ration(events, judgeMillis, state, block);
         List<Touches.Touch> allowed =
-                state.pages().areAllInMemory() ? List.of() : rationed.allowed(worthFetchingFor(state::standing));
+                state.pages().areAllInMemory() ? List.of() : rationed.allowed(worthFetchingFor(action -> state.standing(action, block.committee().histories())));
         if (allowed.size() > MANY_TOUCHES) {
             byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
@@ -68,7 +69,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
     }
 
     /** Any thread may call it. */
-    public static Optional<Runnable> prefetchOf(CheckedEvent event, State state) {
+    public static Optional<Runnable> prefetchOf(CheckedEvent event, State state, Histories histories) {
         if (state.pages().areAllInMemory()) {
             return Optional.empty();
         }
@@ -76,7 +77,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
                 state::certifiedAccount,
                 state::certifiedSpace,
                 state.anchor().header().timeMillis());
-        Collection<List<Touches.Touch>> wanted = byOwner(toPrefetch(event, touches, state::standing).stream());
+        Collection<List<Touches.Touch>> wanted = byOwner(toPrefetch(event, touches, action -> state.standing(action, histories)).stream());
         return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
     }
 

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.execution;
 
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.BlockRules;
 import coop.tidewater.ledger.rules.CertifiedRecords;
@@ -25,7 +26,7 @@ public interface Rulebook {
     /** Whether this version has such an action at all. To its nodes any other is a forgery, so it must never be put into an event. */
     boolean reads(Action action);
 
-    Standing standing(Action action, CertifiedRecords records);
+    Standing standing(Action action, Histories histories, CertifiedRecords records);
 
     /** Empty if the signer has no account. */
     Optional<QuotaCheck> quotas(Action action, CertifiedRecords records);

@@ -1,5 +1,6 @@
 package coop.tidewater.migrate.v3;
 
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.execution.RoundTouches;
 import coop.tidewater.ledger.execution.Rulebook;
@@ -66,7 +67,7 @@ public final class FrozenRulebook implements Rulebook {
     }
 
     @Override
-    public Standing standing(Action action, CertifiedRecords records) {
+    public Standing standing(Action action, Histories histories, CertifiedRecords records) {
         if (!reads(action)) {
             return Standing.OPEN; // It may yet take a position, after the upgrade.
         }

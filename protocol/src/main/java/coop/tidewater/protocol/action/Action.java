@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.action;
 
+import coop.tidewater.protocol.roster.HistoryId;
+import coop.tidewater.protocol.roster.Histories;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
@@ -28,6 +30,10 @@ import java.util.function.Function;
  */
 public final class Action implements Transaction {
     public static final int VERSION = 1;
+
+    /** The first octet, in place of that, of an action that names a later history than the first. */
+    private static final int AFTER_A_RESCUE = 4;
+
     public static final long NO_EXPIRY = 0;
     public static final long MAX_NUMBER = (1L << 62) - 1;
 
@@ -39,6 +45,7 @@ public final class Action implements Transaction {
     private final byte[] bareBytes;
 
     private final Hash id;
+    private final HistoryId history;
     private final long signer;
     private final PublicKey key;
     private final long number;
@@ -47,8 +54,10 @@ public final class Action implements Transaction {
 
     private Action(byte[] bytes) {
         var in = new Decoder(bytes);
-        require(in.octet() == VERSION, "an action is not of version " + VERSION);
+        int format = in.octet();
+        require(format == VERSION || format == AFTER_A_RESCUE, "an action is of an unknown format");
         in.skip(NETWORK_TAG_BYTES);
+        this.history = format == VERSION ? HistoryId.FIRST : HistoryId.decodeLater(in);
         this.signer = in.varint();
         this.key = PublicKey.decode(in);
         this.number = in.varint();
@@ -81,6 +90,11 @@ public final class Action implements Transaction {
         return create(network, signer, key.publicKey(), number, expiryMillis, operation, key::sign);
     }
 
+    /** For a network that may have been rescued. Those without a history sign for the first. */
+    public static Action sign(Hash network, HistoryId history, long signer, SigningKey key, long number, long expiryMillis, Operation operation) {
+        return create(network, history, signer, key.publicKey(), number, expiryMillis, operation, key::sign);
+    }
+
     /** For a key that is kept elsewhere: {@code sign} is given the message. */
     public static Action create(
             Hash network,
@@ -90,7 +104,14 @@ public final class Action implements Transaction {
             long expiryMillis,
             Operation operation,
             Function<byte[], Signature> sign) {
-        var out = new Encoder().octet(VERSION).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
+        return create(network, HistoryId.FIRST, signer, key, number, expiryMillis, operation, sign);
+    }
+
+    public static Action create(Hash network, HistoryId history, long signer, PublicKey key, long number, long expiryMillis, Operation operation, Function<byte[], Signature> sign) {
+        var out = new Encoder().octet(history.isFirst() ? VERSION : AFTER_A_RESCUE).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
+        if (!history.isFirst()) {
+            history.encodeLater(out);
+        }
         key.encode(out.varint(signer));
         var signed = new Encoder().raw(out.varint(number).varint(expiryMillis).buffer(), 0, out.size());
         (operation instanceof Operation.WithPost whole ? whole.bare() : operation).encode(signed);
@@ -211,6 +232,11 @@ public final class Action implements Transaction {
         return id;
     }
 
+    /** The only one in which it can take a position. */
+    public HistoryId history() {
+        return history;
+    }
+
     /** The number of the account that it acts for. */
     public long signer() {
         return signer;
@@ -231,6 +257,11 @@ public final class Action implements Transaction {
 
     public boolean hasExpiredAt(long timeMillis) {
         return expiryMillis != NO_EXPIRY && timeMillis > expiryMillis;
+    }
+
+    /** Whether it can take no position after a block of that time, since its expiry is past or a rescue has ended its history. */
+    public boolean hasExpired(long timeMillis, Histories histories) {
+        return hasExpiredAt(timeMillis) || histories.hasEnded(history);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package coop.tidewater.protocol.api;
 
+import java.util.Optional;
+import coop.tidewater.protocol.state.UsedNumbers;
+import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Transaction;
@@ -86,10 +90,23 @@ public sealed interface Response
             return signer.anchor();
         }
 
-        /** No final standing depends on the version. */
-        public Standing standingOf(Action action) {
-            var account = signer.open(new Query.OfNumber(action.signer(), action.number()));
-            return Standing.of(action, account, anchor().header().timeMillis());
+        /** What it proves. No final standing depends on the version. */
+        public Standing standingOf(Action action, Lineage lineage) {
+            BlockHeader block = anchor().header();
+            return Standing.of(action, accountOf(action), block.timeMillis(), lineage.historiesAfter(block));
+        }
+
+        /** In words, for one that this node has made or checked. */
+        public Problem asProblem(Action action) {
+            return switch (accountOf(action).map(NumberedAccount::use).orElse(UsedNumbers.Use.FREE)) {
+                case USED -> Problem.of(Standing.NUMBER_USED, action);
+                case RETIRED -> Problem.of(Standing.NUMBER_RETIRED, action);
+                case FREE -> action.hasExpiredAt(anchor().header().timeMillis()) ? Problem.of(Standing.EXPIRED, action) : Problem.ENDED_BY_A_RESCUE;
+            };
+        }
+
+        private Optional<NumberedAccount> accountOf(Action action) {
+            return signer.open(new Query.OfNumber(action.signer(), action.number()));
         }
 
         @Override

@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.proof;
 
+import coop.tidewater.protocol.roster.HistoryId;
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
@@ -7,7 +9,7 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
-import coop.tidewater.protocol.state.Restart;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -186,12 +188,17 @@ public final class Lineage {
         return newest().branch();
     }
 
-    /** Whether the blocks after that one may still hold actions to a {@link Restart}. */
-    public boolean isSoonAfterARestart(BlockHeader block) {
-        return endOf(branch().number() - 1)
-                .filter(restart -> restart.next().version() >= Version.THIRD
-                        && block.height() - restart.lastBlock().header().height() < Restart.BLOCKS)
-                .isPresent();
+    /** As they stand for the actions that follow that block, as far as this lineage has come. */
+    public Histories historiesAfter(BlockHeader block) {
+        return committee(block.nextEpoch()).orElseGet(this::newest).histories();
+    }
+
+    /** The restart that ended that history, if one of this lineage's did. */
+    public Optional<BlockHeader> endOf(HistoryId history) {
+        return changes.stream()
+                .map(change -> change.lastBlock().header())
+                .filter(end -> historiesAfter(end).hasEnded(history))
+                .findFirst();
     }
 
     /** The restarts that have ended that epoch or later ones, the oldest first. */

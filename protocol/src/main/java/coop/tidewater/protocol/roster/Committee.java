@@ -16,16 +16,17 @@ public final class Committee {
     private final EpochId id;
     private final Roster roster;
     private final EpochId branch;
+    private final Histories histories;
 
     /** Absent at the genesis and after a restart. */
     private final @Nullable Committee predecessor;
 
     /** One that answers for no earlier epoch. */
     public Committee(Hash network, EpochId id, Roster roster) {
-        this(network, id, roster, null);
+        this(network, id, roster, null, Histories.UNRESCUED);
     }
 
-    private Committee(Hash network, EpochId id, Roster roster, @Nullable Committee predecessor) {
+    private Committee(Hash network, EpochId id, Roster roster, @Nullable Committee predecessor, Histories histories) {
         if (id.number() != roster.epoch()) {
             throw new IllegalArgumentException(id + " cannot have the roster of " + roster);
         }
@@ -33,6 +34,7 @@ public final class Committee {
         this.id = id;
         this.roster = roster;
         this.predecessor = predecessor;
+        this.histories = histories;
         this.branch = predecessor == null ? id : predecessor.branch;
     }
 
@@ -51,7 +53,8 @@ public final class Committee {
         }
         EpochId begun =
                 roster.version() == Version.FIRST ? id.afterVersion1(block, network) : EpochId.after(block, network);
-        return new Committee(network, begun, next, block.isRestart() ? null : this);
+        boolean beginsAHistory = roster.version() >= Version.FOURTH && block.isRestart();
+        return new Committee(network, begun, next, block.isRestart() ? null : this, beginsAHistory ? histories.then(HistoryId.after(begun.hash())) : histories);
     }
 
     public Hash network() {
@@ -60,6 +63,11 @@ public final class Committee {
 
     public EpochId id() {
         return id;
+    }
+
+    /** An action takes a position in this epoch only if it names the current one. */
+    public Histories histories() {
+        return histories;
     }
 
     public Roster roster() {

@@ -18,7 +18,7 @@ import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PaidRequests;
-import coop.tidewater.protocol.state.Restart;
+
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
@@ -142,12 +142,8 @@ public final class Sorts {
     /** A co-op's. */
     public static final Sort<Long, Boolean> ACCOUNTS = new Sort<>(24, Owner.Kind.COOP, Format.NUMBER, Format.NOTHING);
 
-    /** By height, in the tree of co-op 0. */
-    public static final Sort<Long, Restart> RESTARTS = byNumber(96, Owner.Kind.COOP, Restart::decode, Restart::encode);
-
-    /** By a restart's height, if the space has numbered anything soon after that. */
-    public static final Sort<Long, Restart.InSpace> AT_RESTARTS =
-            byNumber(97, Owner.Kind.SPACE, Restart.InSpace::decode, Restart.InSpace::encode);
+    /** In the tree of co-op 0, by a restart's height: how many accounts it left. A higher number may have been somebody else's before. */
+    public static final Sort<Long, Long> ACCOUNTS_AT_RESTART = new Sort<>(98, Owner.Kind.COOP, Format.NUMBER, Format.NUMBER);
 
     private static final List<Sort<?, ?>> ALL = List.of(
             MORE_ROLES,
@@ -180,8 +176,7 @@ public final class Sorts {
             CONSTITUTION,
             LAST_VERSION,
             RECORDS,
-            RESTARTS,
-            AT_RESTARTS,
+            ACCOUNTS_AT_RESTART,
             ACCOUNTS);
 
     private Sorts() {}

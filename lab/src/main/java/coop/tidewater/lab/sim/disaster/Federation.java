@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim.disaster;
 
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
@@ -166,7 +168,8 @@ final class Federation implements AutoCloseable {
     }
 
     private Action sign(long account, Operation operation) {
-        return Action.sign(genesis.hash(), account, keyOf(account), ++lastNumber, operation);
+ HistoryId history = serving().isEmpty() ? HistoryId.FIRST : committee().histories().current();
+        return Action.sign(genesis.hash(), history, account, keyOf(account), ++lastNumber, Action.NO_EXPIRY, operation);
     }
 
     /** The reads go to any node, even one that is behind. */
@@ -226,14 +229,17 @@ final class Federation implements AutoCloseable {
 
     /** By the node that answers from the highest block. */
     Roster roster() {
-        return serving().stream()
+ return committee().roster();
+}
+
+private Committee committee() {
+ return serving().stream()
                 .map(running -> running.node().ledger())
                 .max(Comparator.comparingLong(
                         ledger -> ledger.certified().header().height()))
                 .orElseThrow()
                 .lineage()
-                .newest()
-                .roster();
+                .newest();
     }
 
     /** These reach only each other. */

@@ -113,7 +113,7 @@ final class SimulatedDoor implements IoThread, ClientWire, Responder {
             return;
         }
         if (ticket.request() instanceof Request.Submit submit) {
-            Checks.submitted(Action.of(submit.action().bytes()), response);
+            Checks.receipt(Action.of(submit.action().bytes()).id(), response);
             federation.story().tally("receipts_at_the_door");
         } else if (ticket.request() instanceof Request.Read read) {
             Checks.reading(read.query(), read.minPosition(), response);

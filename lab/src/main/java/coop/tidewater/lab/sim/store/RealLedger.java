@@ -365,7 +365,7 @@ public final class RealLedger implements NodeLedger {
     @Override
     public ActionStatus status(Action action) {
         return switch (ledger.standing(action)) {
-            case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN -> new ActionStatus.Open();
+            case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN, OTHER_HISTORY -> new ActionStatus.Open();
             case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
                 ledger.receipt(action.id()).map(RealLedger::verified).orElseGet(() -> closed(action));
         };

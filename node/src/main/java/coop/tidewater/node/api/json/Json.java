@@ -71,7 +71,7 @@ public final class Json {
     public static Optional<Problem> problemIn(Request request, Response response) {
         if (response instanceof Response.Closed closed && request instanceof Request.Submit(Item item, boolean _)) {
             Action action = Action.of(item.bytes());
-            return Optional.of(Problem.of(closed.standingOf(action), action));
+            return Optional.of(closed.asProblem(action));
         }
         return response instanceof Problem problem ? Optional.of(problem) : Optional.empty();
     }

@@ -132,7 +132,7 @@ final class Bearer implements Visitor {
         if (!action.verifies(permissions.ledger.genesis().hash())) {
             return Problem.BADLY_SIGNED;
         }
-        return answer instanceof Response.Closed closed ? Problem.of(closed.standingOf(action), action) : answer;
+        return answer instanceof Response.Closed closed ? closed.asProblem(action) : answer;
     }
 
     @Override

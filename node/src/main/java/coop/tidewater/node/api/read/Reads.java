@@ -178,7 +178,7 @@ public final class Reads {
         // The account is read first: if this action is what used the number, its receipt is then sure to be there.
         if (!hasUsedNumber(ledger.standing(action))) {
             Response.Closed closed = proofOn(action);
-            Standing proved = closed.standingOf(action);
+            Standing proved = closed.standingOf(action, ledger.lineage());
             if (!hasUsedNumber(proved)) {
                 return proved == Standing.EXPIRED ? Optional.of(closed) : Optional.empty();
             }
