@@ -304,7 +304,11 @@ function behindFormat<T extends object>(rest: Codec<T>): Codec<Format & T> {
   return {
     read(reader) {
       const start = Start.read(reader);
-      return { ...start, ...(start.version === VERSION ? {} : { history: HistoryId.read(reader) }), ...rest.read(reader) };
+      return {
+        ...start,
+        ...(start.version === VERSION ? {} : { history: HistoryId.read(reader) }),
+        ...rest.read(reader),
+      };
     },
     encode: (action) =>
       concat(Start.encode(action), ...(action.history ? [HistoryId.encode(action.history)] : []), rest.encode(action)),
@@ -312,7 +316,6 @@ function behindFormat<T extends object>(rest: Codec<T>): Codec<Format & T> {
 }
 
 const signedFields = {
-  
   signer: varint,
   key: Key,
   number: where(varint, (number) => number < 2n ** 62n, "the action's number is too large"),
@@ -329,7 +332,11 @@ export type Intention = Pick<Action, "signer" | "number" | "expiry" | "operation
   readonly history?: Uint8Array | undefined;
 };
 
-export async function signAction(network: Uint8Array, key: Signer, { history, ...intention }: Intention): Promise<Action> {
+export async function signAction(
+  network: Uint8Array,
+  key: Signer,
+  { history, ...intention }: Intention,
+): Promise<Action> {
   const numbers = { signer: whole(intention.signer), number: whole(intention.number), expiry: whole(intention.expiry) };
   const format = history ? { version: AFTER_A_RESCUE, history } : { version: VERSION };
   const unsigned = { ...format, networkTag: network.slice(0, 4), key: key.publicKey, ...intention, ...numbers };

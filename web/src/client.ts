@@ -38,8 +38,6 @@ export interface ClientOptions {
   readonly leastPatienceMillis?: number;
 }
 
-
-
 /** Submits and reads through any node that answers, and returns only what it has verified (PROTOCOL.md, section 8). */
 export class Client {
   readonly verifier: Verifier;
@@ -47,7 +45,6 @@ export class Client {
   readonly #keys = new ReadingKeys();
   #seen: Seen;
   #newestBlockTime = 0n;
-  
 
   constructor({ network, nodes, position = 0n, leastPatienceMillis = LEAST_PATIENCE_MILLIS }: ClientOptions) {
     this.verifier = Verifier.of(network);

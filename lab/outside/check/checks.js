@@ -104,6 +104,7 @@ export const checks = {
       if (sent ? sent.flaw : !isSignedBy(action.key, network, encoded)) yield { position, flaw: sent?.flaw ?? 'a bad signature' };
       if (keys && !keys.includes(action.key)) yield { position, flaw: "not the account's key" };
       if (action.expiry > 0 && block.time > action.expiry) yield { position, flaw: 'expired' };
+      if (action.history !== block.history) yield { position, flaw: 'of another history' };
     }
   },
 

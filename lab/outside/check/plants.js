@@ -230,6 +230,7 @@ const plants = {
     'a bad signature is applied': (record) => record.rewritePayment({ encoded: Buffer.from(record.payment.encoded).fill(7, record.payment.encoded.length - 8) }),
     'a forgery that was sent is applied': (record) => record.change(record.truth.sent.get(record.payment.id), { flaw: 'S + L' }),
     "a stranger's key is taken": (record) => record.rewritePayment(record.strangersPayment),
+    'an action of another history is applied': (record) => record.change(record.truth.all('block').findLast(({ hash }) => hash === record.payment.block.hash), { history: '01'.repeat(8) }),
     'an expired action is applied': (record) => {
       const { block } = record.truth.order.find(({ action }) => action.expiry > 0);
       record.change(record.truth.headers.get(block.hash), { time: Infinity });

@@ -1,5 +1,5 @@
 import { type Access, accountName, type Entry, type Errand, meaningOf } from "../../src/index.ts";
-import { isInEffect, motionOf, standingWords } from "../access-words.ts";
+import { isAwaited, isInEffect, motionOf, standingWords, wardOf } from "../access-words.ts";
 import { ReceiptButton, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { figure, operationWords, refusal, setbackWords, when } from "../words.ts";
@@ -11,7 +11,7 @@ interface Report {
 }
 
 /** The only place that says "Saved", and it needs a verified receipt to say it. */
-function report({ action, fate }: Errand, voted: Access | undefined): Report {
+function report({ action, fate, givenUp }: Errand, voted: Access | undefined): Report {
   switch (fate.kind) {
     case "waiting": {
       const patience = `Do not do it again: this page keeps trying, and it cannot happen twice. It lapses at ${when(action.expiry)}.`;
@@ -26,7 +26,7 @@ function report({ action, fate }: Errand, voted: Access | undefined): Report {
       return {
         tone: "bad",
         headline: "Not done",
-        detail: "It lapsed before the nodes agreed on it, and now it never can happen. It is safe to do it again.",
+        detail: givenUp ? "Now it never can happen. An account, space, post or poll that it names may be another since the rescue. Check that before you do it again." : "It lapsed before the nodes agreed on it, and now it never can happen. It is safe to do it again.",
       };
     case "displaced":
       return {
@@ -35,7 +35,12 @@ function report({ action, fate }: Errand, voted: Access | undefined): Report {
         detail:
           "Something else that this account did took its place, and now it never can happen. Unless that was the same, it is safe to do it again.",
       };
-    
+    case "shut-out":
+      return {
+        tone: "bad",
+        headline: "Not known",
+        detail: `It lapsed at ${when(action.expiry)}, and this device has been removed, so it cannot see whether it was done before then. Look on another device.`,
+      };
     case "already-used":
       return {
         tone: "bad",
@@ -55,8 +60,15 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
   if (outcome.verdict === "already enrolled") {
     return { tone: "good", headline: "Done before", detail: `That code was enrolled already. ${creation(entry)}` };
   }
-  if (outcome.verdict === "approved")
-    return { tone: "waiting", headline: "Vote counted", detail: `${refusal("approved")} ${checked}` };
+  if (outcome.verdict === "approved") {
+    return !voted || isAwaited(operation, voted)
+      ? { tone: "waiting", headline: "Vote counted", detail: `${refusal("approved")} ${checked}` }
+      : {
+          tone: "good",
+          headline: "Vote ended",
+          detail: `It waits no more: enough officers have decided it, or its votes were taken back. The treasury's statement and lists show which. ${checked}`,
+        };
+  }
   if (outcome.verdict !== "done") {
     return {
       tone: "bad",
@@ -84,9 +96,9 @@ function creation({ action, receipt }: Entry): string {
 function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   const { fate, givenUp } = errand;
   const { operation } = errand.action;
-  const isCounted = fate.kind === "receipted" && (operation.kind === "vote" || operation.kind === "recover");
-  const voted = useWatched(async () => (isCounted ? session.readAccess(operation.account) : undefined), [isCounted])
-    .value?.access;
+  const ward = fate.kind === "receipted" ? wardOf(operation, fate.entry.receipt.inclusion.outcome.verdict) : undefined;
+  const voted = useWatched(async () => (ward === undefined ? undefined : session.readAccess(ward)), [ward]).value
+    ?.access;
   const { tone, headline, detail } = report(errand, voted);
   return (
     <div class={`errand is-${tone}`}>

@@ -21,7 +21,11 @@ export async function payeeOf(
 
 export async function makerOf(session: Session, link: LinkOf<"pay">): Promise<Payee> {
   const { client, once } = session.connection;
-  if (await namesItsMaker(client, link, once)) return payeeOf(session, link.account, link.card);
+  const [isSame, payee] = await Promise.all([
+    namesItsMaker(client, link, once),
+    payeeOf(session, link.account, link.card),
+  ]);
+  if (isSame) return payee;
   throw new RangeError(
     `A rescue of the network may have given the number ${accountName(link.account)} to somebody else since this link was made. Ask for a new one.`,
   );

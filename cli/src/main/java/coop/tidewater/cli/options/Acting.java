@@ -1,5 +1,6 @@
 package coop.tidewater.cli.options;
 
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.cli.member.RunOptions;
 import coop.tidewater.cli.sheet.EnrolSheet;
 import coop.tidewater.cli.sheet.PaySheet;
@@ -84,7 +85,11 @@ public final class Acting {
     }
 
     /** For a command that does more than send one action. */
-    public Session open() throws IOException {
+    public HistoryId history() throws IOException {
+ return sending.online().history();
+}
+
+public Session open() throws IOException {
         if (signOnly) {
             throw new CommandException("--sign-only is for a command that sends a single action");
         }

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.options;
 
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
@@ -74,6 +75,14 @@ public final class Online {
     public Unit unit() throws IOException {
         try (Session session = open()) {
             return session.unit();
+        }
+    }
+
+    /** The one that the wallet has last heard of. It too is known once any command has had an answer. */
+    public HistoryId history() throws IOException {
+        try (Session session = open()) {
+            session.unit();
+            return session.client().clock().history();
         }
     }
 

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.ReadingKeys;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public final class ClientConnections {
     private static final int MIN_IN_ALL = 16;
 
+    private final Verifier verifier;
     private final ClientKind client;
     private final List<List<NodeClient>> plain;
     /** On these a node acknowledges each action. Like the others, they are opened only when first used. */
@@ -47,7 +49,8 @@ public final class ClientConnections {
         addresses = nodes.stream()
                 .map(node -> new InetSocketAddress(node.host(), node.port()))
                 .toList();
-        acknowledged = byNode(nodes, node -> transport.connectAcknowledged(node, verifier, keys));
+        this.verifier = verifier;
+ acknowledged = byNode(nodes, node -> transport.connectAcknowledged(node, verifier, keys));
         plain = client == ClientKind.LIBRARY
                 ? acknowledged
                 : byNode(nodes, node -> transport.connect(node, verifier, keys));
@@ -101,5 +104,9 @@ public final class ClientConnections {
                                 .limit(each)
                                 .toList()))
                 .toList();
+    }
+
+    Lineage lineage() {
+        return verifier.lineage().orElseThrow();
     }
 }
