@@ -2,9 +2,18 @@
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
-import { formatLink, type LinkOf, namesItsMaker, parseLink } from "../src/index.ts";
 import { FolderStore } from "../src/folder-store.ts";
-import { type Operation, Outbox, PaymentRun, payRun, queries } from "../src/index.ts";
+import {
+  formatLink,
+  type LinkOf,
+  namesItsMaker,
+  type Operation,
+  Outbox,
+  PaymentRun,
+  parseLink,
+  payRun,
+  queries,
+} from "../src/index.ts";
 import { type Network, test } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 

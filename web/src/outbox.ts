@@ -239,7 +239,7 @@ export class Outbox {
       await this.#fileLate(idOf(action)).catch(notSent);
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
-      
+
       this.#deliver(action);
       throw new AlreadyWaiting(action);
     }
@@ -276,8 +276,8 @@ export class Outbox {
       show({ kind: "waiting" });
     }
     await turn;
-    
-    if (errand.givenUp) await this.#outlive(errand.action);
+
+    if (errand.givenUp && !this.member.client.verifier.endOfHistory(errand.action.history)) await this.#outlive(errand.action);
     const fate = await this.#finalFate(errand.action, (setback) => {
       this.options.onSetback?.(setback);
       show({ kind: "waiting", setback });
@@ -291,8 +291,6 @@ export class Outbox {
     if (filing.status === "fulfilled") await this.store.remove(errand.id).catch(() => {});
     return settled;
   }
-
-  
 
   /** A lost action may name what is now another's. Before version 4 the ledger may still take it, so it is not sent while it is open. */
   async #outlive(lost: Action): Promise<void> {

@@ -26,7 +26,9 @@ function report({ action, fate, givenUp }: Errand, voted: Access | undefined): R
       return {
         tone: "bad",
         headline: "Not done",
-        detail: givenUp ? "Now it never can happen. An account, space, post or poll that it names may be another since the rescue. Check that before you do it again." : "It lapsed before the nodes agreed on it, and now it never can happen. It is safe to do it again.",
+        detail: givenUp
+          ? "Now it never can happen. An account, space, post or poll that it names may be another since the rescue. Check that before you do it again."
+          : "It lapsed before the nodes agreed on it, and now it never can happen. It is safe to do it again.",
       };
     case "displaced":
       return {

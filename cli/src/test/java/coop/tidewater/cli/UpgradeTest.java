@@ -115,7 +115,7 @@ class UpgradeTest {
                 "Outcome perform(ActingAccount signer, Action action) {",
                 """
                 Outcome perform(ActingAccount signer, Action action) {
-                if (records.isSince(%d) && action.operation() instanceof Operation.Transfer large && large.amount() > 2) {
+                if (block.committee().roster().version() >= %d && action.operation() instanceof Operation.Transfer large && large.amount() > 2) {
                     return Outcome.of(Verdict.INSUFFICIENT_FUNDS);
                 }
                 """.formatted(LATER));

@@ -105,11 +105,15 @@ class TwoBranchesTest {
 
     private Action[] votesToRelease(Ledger ledger) {
         var release = Change.ReleaseHistory.in(ledger.committee());
-        var votes = new ArrayList<>(List.of(town.action(Town.operator(0), new Operation.Propose(release))));
+        var votes = new ArrayList<>(List.of(vote(ledger, 0, new Operation.Propose(release))));
         IntStream.range(1, 7)
-                .forEach(seat -> votes.add(town.action(Town.operator(seat), new Operation.Approve(0, release))));
-        votes.add(town.action(Town.operator(0), new Operation.Enact(0, release)));
+                .forEach(seat -> votes.add(vote(ledger, seat, new Operation.Approve(0, release))));
+        votes.add(vote(ledger, 0, new Operation.Enact(0, release)));
         return votes.toArray(Action[]::new);
+    }
+
+    private Action vote(Ledger ledger, int seat, Operation operation) {
+        return town.actionIn(ledger, Town.operator(seat), Town.keyOf(Town.operator(seat)), operation);
     }
 
     private static void restart(Ledger ledger, int nonce) {
