@@ -256,6 +256,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Members
 
+- [v4](v4-formulas-are-evaluated.md) A workbook's formulas are evaluated, and its formats are shown
+- [v4](v4-rows-and-columns-of-a-register.md) A register's footers, and columns that only look like its balance
 - [575](575-one-reader-for-sheets.md) One reader for sheets, accounts that survive a spreadsheet, and a reference for each row
 - [576](576-names-stay-with-their-coop.md) Members' names stay with their co-op at a founding
 - [577](577-one-outbox.md) One outbox in the Java library: requests, lists that have grown, and a folder after a rescue
@@ -346,6 +348,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-frozen-rules](v4-frozen-rules.md) The rules of versions 2 and 3 as one frozen copy, joined to the live ledger by bytes
 - [v4-histories](v4-an-action-names-its-history.md) A rescue makes every earlier action expire

@@ -64,6 +64,7 @@ final class Federation implements AutoCloseable {
     private final Set<Computer> cutOff = new HashSet<>();
     private long lastNumber;
     private long heardPosition;
+    private boolean isIdle;
 
     /** Thrown to end a run in which a promise is broken. */
     static final class Broken extends RuntimeException {
@@ -147,9 +148,13 @@ final class Federation implements AutoCloseable {
         }
     }
 
-    private void act() {
+    /** While so, members do nothing unasked, and blocks are empty. */
+    void setIdle(boolean isIdle) {
+        this.isIdle = isIdle;
+    }
 
-        if (random.nextInt(LOOKS_PER_ACTION) == 0) {
+    private void act() {
+        if (!isIdle && random.nextInt(LOOKS_PER_ACTION) == 0) {
             submit(sign(
                     MEMBER,
                     random.nextBoolean()
