@@ -277,7 +277,8 @@ export class Outbox {
     }
     await turn;
 
-    if (errand.givenUp && !this.member.client.verifier.endOfHistory(errand.action.history)) await this.#outlive(errand.action);
+    if (errand.givenUp && !this.member.client.verifier.endOfHistory(errand.action.history))
+      await this.#outlive(errand.action);
     const fate = await this.#finalFate(errand.action, (setback) => {
       this.options.onSetback?.(setback);
       show({ kind: "waiting", setback });

@@ -70,12 +70,13 @@ class FolderAfterARescueTest {
             assertThat(network.fails("receipt May 5 @row.receipt")).contains("has no receipt");
             network.succeeds("pay steward 8 --as alice");
 
-            assertThat(network.fails(PAY)).contains("Position 4:", "--again 4");
+            assertThat(network.succeeds(PAY)).contains("Position 4:");
             assertThat(network.fails(PAY)).contains("--again 4");
             assertThat(network.succeeds("balance bob")).contains("has 1,700 credits");
             assertThat(network.succeeds(RUN)).contains("1 of 1 rows done");
             assertThat(network.succeeds("balance carol")).contains("has 1,030 credits");
             // It comes back at a lower position than the one that was lost.
+            assertThat(network.succeeds("pay steward 4 --as alice")).contains("Position 7:");
             assertThat(network.fails("pay steward 4 --as alice")).contains("--again 7");
             network.succeeds("enrol @new.csv --as steward");
             String account = Files.readAllLines(folder.resolve("net/runs/new.csv/results.csv"))

@@ -1,14 +1,12 @@
 package coop.tidewater.client;
 
-import java.util.function.Supplier;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.HistoryId;
-import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.proof.Lineage;
-
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * The present, as far as a client can tell: the history that the network is in, and the later of its own clock and the newest block's
@@ -19,8 +17,6 @@ public final class LedgerClock {
     public static final Duration MAX_AGE = Duration.ofSeconds(30);
 
     private static final int MARKS = 1 << 14;
-
-    
 
     /** One for the whole program. Another begins elsewhere. */
     private static final AtomicLong NEXT_MARK = new AtomicLong(new SecureRandom().nextInt(MARKS));

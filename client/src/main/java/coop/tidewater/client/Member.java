@@ -54,7 +54,8 @@ public final class Member {
         int gap = operation instanceof Operation.Vote(long ward, Motion.Halt _) && ward == account
                 ? DICE.nextInt(MAX_GAP)
                 : 0;
-        return Action.sign(network, clock.history(), account, key, nextNumber.getAndAdd(gap + 1L) + gap, expiryMillis, operation);
+        return Action.sign(
+                network, clock.history(), account, key, nextNumber.getAndAdd(gap + 1L) + gap, expiryMillis, operation);
     }
 
     /** For a steward: vouches for the name of an account of their co-op. Nothing is sent. */

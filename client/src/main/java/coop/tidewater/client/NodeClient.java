@@ -91,7 +91,11 @@ public final class NodeClient implements AutoCloseable {
     /** @param onTaken hears the node's acknowledgement, if this client was made by {@link Transport#connectAcknowledged} */
     public CompletableFuture<Receipt> submit(Action action, boolean isRepeat, Runnable onTaken) {
         var request = new Request.Submit(action.toItem(), isRepeat);
-        return start(new Call<>(request, response -> Checks.submitted(action, response, () -> verifier.lineage().orElseThrow()), onTaken));
+        return start(new Call<>(
+                request,
+                response -> Checks.submitted(
+                        action, response, () -> verifier.lineage().orElseThrow()),
+                onTaken));
     }
 
     /** The receipt of an action that was applied lately. */

@@ -1,6 +1,5 @@
 package coop.tidewater.client;
 
-import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.NewKey;
@@ -9,6 +8,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -52,7 +52,7 @@ public sealed interface SharedLink {
             case 2 -> PaymentRequest.decode(in, false);
             case 3 -> new Device(in.varint(), NewKey.decode(in));
             case 4 -> PaymentRequest.decode(in, true);
- case 5 -> PaymentRequest.decodeAfterARescue(in);
+            case 5 -> PaymentRequest.decodeAfterARescue(in);
             default -> throw new MalformedException("a link is of an unknown kind");
         };
     }
@@ -168,7 +168,14 @@ public sealed interface SharedLink {
      * @param history in which it was made. Before paying, ask whether it {@linkplain #namesItsMaker names its maker} still
      */
     record PaymentRequest(
-            int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond, HistoryId history) implements SharedLink {
+            int networkTag,
+            long account,
+            Optional<NameCard> card,
+            long amount,
+            String reference,
+            long madeSecond,
+            HistoryId history)
+            implements SharedLink {
         public PaymentRequest {
             MalformedException.require(
                     amount >= 0
@@ -179,7 +186,8 @@ public sealed interface SharedLink {
         }
 
         /** For a network that was never rescued, or an account that is older than its rescues. */
-        public PaymentRequest(int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond) {
+        public PaymentRequest(
+                int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond) {
             this(networkTag, account, card, amount, reference, madeSecond, HistoryId.FIRST);
         }
 
@@ -230,7 +238,7 @@ public sealed interface SharedLink {
             card.ifPresent(found -> found.encode(out));
             out.varint(amount).text(reference);
             if (madeSecond > 0 || !history.isFirst()) {
- out.varint(madeSecond);
+                out.varint(madeSecond);
             }
         }
     }

@@ -141,7 +141,9 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
 
     /** What reads the pages that an event's actions will need, if they need any, so that applying them waits for no disk. For any thread. */
     public Optional<Runnable> prefetchOf(CheckedEvent event) {
-        return Optional.ofNullable(holder.loaded()).flatMap(held -> RoundActions.prefetchOf(event, held.state(), held.chain().committee().histories()));
+        return Optional.ofNullable(holder.loaded())
+                .flatMap(held -> RoundActions.prefetchOf(
+                        event, held.state(), held.chain().committee().histories()));
     }
 
     /** As certified. It waits for the disk only if the member has more roles than a record holds. */
@@ -172,7 +174,9 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
     /** Whether an action could still take a position, as far as the certified state shows. It checks no signature. */
     public Standing standing(Action action) {
         LoadedState held = holder.loaded();
-        return held == null ? Standing.OPEN : held.state().standing(action, held.chain().committee().histories());
+        return held == null
+                ? Standing.OPEN
+                : held.state().standing(action, held.chain().committee().histories());
     }
 
     /** As far as the certified state shows; empty if it has no such account. It never waits for the disk. */

@@ -1,9 +1,8 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 
-
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -14,13 +13,11 @@ import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.state.Change;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link RenumberedTest} under the frozen rules, which tell an old action by its expiry. */
 class RenumberedInVersion3Test {

@@ -1,40 +1,35 @@
 package coop.tidewater.ledger;
 
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.api.Response;
-import coop.tidewater.protocol.action.Standing;
-import coop.tidewater.protocol.roster.HistoryId;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.ledger.execution.CheckedEvent;
-import coop.tidewater.ledger.rules.RetiredAccounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
-
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.rules.RetiredAccounts;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.Question;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.Change;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue gives up a newcomer's enrolment and a payment to her, and another newcomer is enrolled. */
 class RenumberedTest {
     private static final long MINUTE_MILLIS = 60_000;
 
     private final Town town = new Town();
-
-    
 
     @Test
     void theLostPaymentDoesNotPayHim() {
@@ -47,7 +42,6 @@ class RenumberedTest {
     }
 
     @Test
-    
     void norIfMoreWere() {
         assertThat(hisBalanceAfterLosing(RetiredAccounts.COUNT + 1)).isZero();
     }
@@ -88,14 +82,18 @@ class RenumberedTest {
 
         assertThat(enrol("fred", ledger)).isEqualTo(payment.recipient());
         assertThat(town.order(ledger, lost).size()).isZero();
-        assertThat(ledger.standing(lost)).as("this history cannot know that it is over").isEqualTo(Standing.OTHER_HISTORY);
+        assertThat(ledger.standing(lost))
+                .as("this history cannot know that it is over")
+                .isEqualTo(Standing.OTHER_HISTORY);
     }
 
     @Test
     void norWithdrawsAnApprovalOfANewProposal() {
         Ledger ledger = rescued();
         long operator = Town.operator(0);
-        long proposal = town.perform(ledger, operator, new Operation.Propose(new Change.Issue(1, 20))).created().orElseThrow();
+        long proposal = town.perform(ledger, operator, new Operation.Propose(new Change.Issue(1, 20)))
+                .created()
+                .orElseThrow();
 
         Action lost = sign(HistoryId.FIRST, operator, Action.NO_EXPIRY, new Operation.WithdrawApproval(proposal));
 
@@ -122,9 +120,12 @@ class RenumberedTest {
         var present = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
         var payment = new Operation.Transfer(2, 20);
         Action before = Action.sign(town.genesis.hash(), 1, Town.keyOf(1), 0, payment);
-        Action after = Action.sign(town.genesis.hash(), historyOf(ledger), 1, Town.keyOf(1), 0, Action.NO_EXPIRY, payment);
+        Action after =
+                Action.sign(town.genesis.hash(), historyOf(ledger), 1, Town.keyOf(1), 0, Action.NO_EXPIRY, payment);
 
-        assertThat(old.standingOf(before, ledger.lineage())).as("a later block may have applied it").isEqualTo(Standing.OPEN);
+        assertThat(old.standingOf(before, ledger.lineage()))
+                .as("a later block may have applied it")
+                .isEqualTo(Standing.OPEN);
         assertThat(old.standingOf(after, ledger.lineage())).isEqualTo(Standing.OTHER_HISTORY);
         assertThat(present.standingOf(before, ledger.lineage())).isEqualTo(Standing.EXPIRED);
         assertThat(present.standingOf(after, ledger.lineage())).isEqualTo(Standing.OPEN);
@@ -137,14 +138,24 @@ class RenumberedTest {
         ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
         old.upgrade(ledger);
 
-        assertThat(old.order(ledger, old.action(1, new Operation.Transfer(2, 20))).outcome(0).succeeded()).isTrue();
+        assertThat(old.order(ledger, old.action(1, new Operation.Transfer(2, 20)))
+                        .outcome(0)
+                        .succeeded())
+                .isTrue();
     }
 
     @Test
     void toTheNodesOfVersion3AnActionThatNamesAHistoryIsAForgery() {
         Town old = Town.inVersion(Version.THIRD);
         Ledger ledger = old.open();
-        Action early = Action.sign(old.genesis.hash(), new HistoryId(7), 1, Town.keyOf(1), 0, Action.NO_EXPIRY, new Operation.Transfer(2, 20));
+        Action early = Action.sign(
+                old.genesis.hash(),
+                new HistoryId(7),
+                1,
+                Town.keyOf(1),
+                0,
+                Action.NO_EXPIRY,
+                new Operation.Transfer(2, 20));
 
         var checked = CheckedEvent.of(old.event(ledger.committee(), 0, 0, early.toItem()), ledger.committee());
 
@@ -153,7 +164,8 @@ class RenumberedTest {
         assertThat(checked.evidence()).hasSize(1);
     }
 
-    private void assertOnlyNewActionsCanDo(List<Operation> operations, HistoryId ended, long lifeMillis, Ledger ledger) {
+    private void assertOnlyNewActionsCanDo(
+            List<Operation> operations, HistoryId ended, long lifeMillis, Ledger ledger) {
         for (Operation operation : operations) {
             Action lost = sign(ended, 1, town.nowMillis() + lifeMillis, operation);
 
@@ -164,7 +176,14 @@ class RenumberedTest {
     }
 
     private Action sign(HistoryId history, long signer, long expiryMillis, Operation operation) {
-        return Action.sign(town.genesis.hash(), history, signer, Town.keyOf(signer), town.nextNumber(signer), expiryMillis, operation);
+        return Action.sign(
+                town.genesis.hash(),
+                history,
+                signer,
+                Town.keyOf(signer),
+                town.nextNumber(signer),
+                expiryMillis,
+                operation);
     }
 
     private static HistoryId historyOf(Ledger ledger) {

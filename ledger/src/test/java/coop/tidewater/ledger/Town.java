@@ -273,7 +273,14 @@ final class Town {
 
     /** For the history that the ledger is in. The others are for the first. */
     Action actionIn(Ledger ledger, long signer, SigningKey key, Operation operation) {
-        return Action.sign(genesis.hash(), ledger.committee().histories().current(), signer, key, nextNumber(signer), Action.NO_EXPIRY, operation);
+        return Action.sign(
+                genesis.hash(),
+                ledger.committee().histories().current(),
+                signer,
+                key,
+                nextNumber(signer),
+                Action.NO_EXPIRY,
+                operation);
     }
 
     /** For tests of many actions, which skip the signatures as a replay does. */

@@ -106,8 +106,7 @@ class TwoBranchesTest {
     private Action[] votesToRelease(Ledger ledger) {
         var release = Change.ReleaseHistory.in(ledger.committee());
         var votes = new ArrayList<>(List.of(vote(ledger, 0, new Operation.Propose(release))));
-        IntStream.range(1, 7)
-                .forEach(seat -> votes.add(vote(ledger, seat, new Operation.Approve(0, release))));
+        IntStream.range(1, 7).forEach(seat -> votes.add(vote(ledger, seat, new Operation.Approve(0, release))));
         votes.add(vote(ledger, 0, new Operation.Enact(0, release)));
         return votes.toArray(Action[]::new);
     }

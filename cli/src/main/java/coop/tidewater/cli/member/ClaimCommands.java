@@ -139,7 +139,8 @@ public final class ClaimCommands {
                         Optional.empty(),
                         bill.amount(),
                         invoice.claim().name(),
-                        invoice.code().asMade(), party.acting.history()),
+                        invoice.code().asMade(),
+                        party.acting.history()),
                 page);
     }
 

@@ -157,9 +157,13 @@ public final class LinkCommands {
         try (Session session = acting.open()) {
             if (!card.isOf(number, session.client()).join()) {
                 throw new CommandException("only a steward of that account's co-op can vouch for its name");
- }
- print(acting.home(), request(acting.wallet(), number, Optional.of(card), 0, "").madeIn(session.client().clock().history()), page);
- }
+            }
+            print(
+                    acting.home(),
+                    request(acting.wallet(), number, Optional.of(card), 0, "")
+                            .madeIn(session.client().clock().history()),
+                    page);
+        }
     }
 
     @Command(
@@ -185,14 +189,17 @@ public final class LinkCommands {
         Wallet wallet = home.wallet();
         var named = payee.contains(SharedLink.MARK)
                 ? requestIn(payee, wallet)
-                : request(wallet, wallet.account(payee), Optional.empty(), 0, "").madeIn(online.history());
+                : request(wallet, wallet.account(payee), Optional.empty(), 0, "")
+                        .madeIn(online.history());
         print(
                 home,
                 request(
-                        wallet,
-                        named.account(),
-                        named.card(),
-                        amount == null ? 0 : online.unit().parse(amount), reference).madeIn(named.history()),
+                                wallet,
+                                named.account(),
+                                named.card(),
+                                amount == null ? 0 : online.unit().parse(amount),
+                                reference)
+                        .madeIn(named.history()),
                 page);
     }
 
@@ -264,9 +271,10 @@ public final class LinkCommands {
     private static String describe(SharedLink.PaymentRequest request, Session session) {
         String account = AccountName.of(request.account());
         if (!request.namesItsMaker(session.client())) {
- throw new CommandException("a rescue of the network may have given the number " + account + " to somebody else since that link was made. Ask for a new one");
- }
- int coop = session.card(request.account()).coop();
+            throw new CommandException("a rescue of the network may have given the number " + account
+                    + " to somebody else since that link was made. Ask for a new one");
+        }
+        int coop = session.card(request.account()).coop();
         if (request.card()
                 .filter(card -> !card.isOf(request.account(), session.client()).join())
                 .isPresent()) {

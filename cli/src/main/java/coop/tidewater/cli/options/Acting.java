@@ -1,6 +1,5 @@
 package coop.tidewater.cli.options;
 
-import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.cli.member.RunOptions;
 import coop.tidewater.cli.sheet.EnrolSheet;
 import coop.tidewater.cli.sheet.PaySheet;
@@ -24,6 +23,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -86,10 +86,10 @@ public final class Acting {
 
     /** For a command that does more than send one action. */
     public HistoryId history() throws IOException {
- return sending.online().history();
-}
+        return sending.online().history();
+    }
 
-public Session open() throws IOException {
+    public Session open() throws IOException {
         if (signOnly) {
             throw new CommandException("--sign-only is for a command that sends a single action");
         }

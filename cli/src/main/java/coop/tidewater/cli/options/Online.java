@@ -1,12 +1,12 @@
 package coop.tidewater.cli.options;
 
-import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Patience;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -53,8 +53,11 @@ public record EnrolSheet(Home home, Session session, Wallet.Key key, Sheet sheet
                 var sender = new RunSender(session.client(), results, log, home::say);
                 while (true) {
                     RunPlan current = plan;
-                    IntFunction<Action> actionOf =
-                            row -> current.sign(row, sheet.rows().get(row).operation(), key.secret(), session.client().clock().history());
+                    IntFunction<Action> actionOf = row -> current.sign(
+                            row,
+                            sheet.rows().get(row).operation(),
+                            key.secret(),
+                            session.client().clock().history());
                     sender.send(sheet.rows().size(), actionOf);
                     List<Integer> displaced = lookUpUnknown(results, current, actionOf, log);
                     if (displaced.isEmpty()) {

@@ -1,10 +1,10 @@
 package coop.tidewater.cli.sheet;
 
-import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package coop.tidewater.client.verify;
 
-import java.util.function.Supplier;
-import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
@@ -14,12 +12,14 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Committee;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** What each kind of response must show before it is believed. Its anchor has been verified already. */
 public final class Checks {

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.ReadingKeys;
@@ -8,6 +7,7 @@ import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.proof.Lineage;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +50,7 @@ public final class ClientConnections {
                 .map(node -> new InetSocketAddress(node.host(), node.port()))
                 .toList();
         this.verifier = verifier;
- acknowledged = byNode(nodes, node -> transport.connectAcknowledged(node, verifier, keys));
+        acknowledged = byNode(nodes, node -> transport.connectAcknowledged(node, verifier, keys));
         plain = client == ClientKind.LIBRARY
                 ? acknowledged
                 : byNode(nodes, node -> transport.connect(node, verifier, keys));

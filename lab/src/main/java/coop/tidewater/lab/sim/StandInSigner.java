@@ -16,6 +16,7 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.proof.CheckedItem;
 import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.wire.Encoder;
@@ -68,8 +69,19 @@ record StandInSigner(Seat seat) implements Signer {
     }
 
     static Action sign(Hash network, long signer, PublicKey key, long number, Operation operation) {
+        return sign(network, HistoryId.FIRST, signer, key, number, operation);
+    }
+
+    static Action sign(Hash network, HistoryId history, long signer, PublicKey key, long number, Operation operation) {
         return Action.create(
-                network, signer, key, number, Action.NO_EXPIRY, operation, _ -> signature(tag(signer, number)));
+                network,
+                history,
+                signer,
+                key,
+                number,
+                Action.NO_EXPIRY,
+                operation,
+                _ -> signature(tag(signer, number)));
     }
 
     static Action forge(Hash network, long signer, long number, Operation operation) {

@@ -305,7 +305,13 @@ final class ShardedNetwork {
     }
 
     private Action sign(long account, PublicKey key, Operation operation) {
-        return StandInSigner.sign(genesis.hash(), account, key, numbers.merge(account, 1L, Long::sum) - 1, operation);
+        return StandInSigner.sign(
+                genesis.hash(),
+                ledger().committee().histories().current(),
+                account,
+                key,
+                numbers.merge(account, 1L, Long::sum) - 1,
+                operation);
     }
 
     long posts() {

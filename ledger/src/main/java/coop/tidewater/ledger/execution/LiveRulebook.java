@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.execution;
 
-import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.BlockRules;
 import coop.tidewater.ledger.rules.CertifiedRecords;
@@ -14,6 +13,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.history.Sealing;
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.NumberedAccount;
@@ -35,7 +35,9 @@ final class LiveRulebook implements Rulebook {
         return Standing.of(
                 action,
                 records.get(StateTable.ACCOUNTS, action.signer())
-                        .map(signer -> NumberedAccount.of(signer, action.number(), pagesIn(records))), records.timeMillis(), histories);
+                        .map(signer -> NumberedAccount.of(signer, action.number(), pagesIn(records))),
+                records.timeMillis(),
+                histories);
     }
 
     @Override

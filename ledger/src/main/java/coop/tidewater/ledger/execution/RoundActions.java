@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.execution;
 
-import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
@@ -8,6 +7,7 @@ import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.roster.Histories;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,8 +31,10 @@ public record RoundActions(List<Action> all, BitSet deferred) {
         events.forEach(event -> actions.addAll(event.actions()));
         state.prefetchAccounts(signersInSpaces(actions));
         RoundTouches rationed = Rulebook.of(block.committee().roster()).ration(events, judgeMillis, state, block);
-        List<Touches.Touch> allowed =
-                state.pages().areAllInMemory() ? List.of() : rationed.allowed(worthFetchingFor(action -> state.standing(action, block.committee().histories())));
+        List<Touches.Touch> allowed = state.pages().areAllInMemory()
+                ? List.of()
+                : rationed.allowed(worthFetchingFor(
+                        action -> state.standing(action, block.committee().histories())));
         if (allowed.size() > MANY_TOUCHES) {
             byOwner(allowed.stream()).parallelStream().forEach(state.certifiedTrees()::fetch);
         }
@@ -77,7 +79,8 @@ public record RoundActions(List<Action> all, BitSet deferred) {
                 state::certifiedAccount,
                 state::certifiedSpace,
                 state.anchor().header().timeMillis());
-        Collection<List<Touches.Touch>> wanted = byOwner(toPrefetch(event, touches, action -> state.standing(action, histories)).stream());
+        Collection<List<Touches.Touch>> wanted =
+                byOwner(toPrefetch(event, touches, action -> state.standing(action, histories)).stream());
         return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
     }
 

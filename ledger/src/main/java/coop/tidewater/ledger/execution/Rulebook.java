@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.execution;
 
-import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.BlockRules;
 import coop.tidewater.ledger.rules.CertifiedRecords;
@@ -8,6 +7,7 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.quotas.QuotaCheck;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v3;
 
-import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.execution.RoundTouches;
 import coop.tidewater.ledger.execution.Rulebook;
@@ -28,6 +27,7 @@ import coop.tidewater.migrate.v3.protocol.state.StateTable;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.quota.OverQuota;
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;

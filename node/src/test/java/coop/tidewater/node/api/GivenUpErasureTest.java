@@ -45,7 +45,7 @@ class GivenUpErasureTest extends WithAnArchive {
         after.api.certified(after.ledger.certify(
                 after.signed(after.ledger.restart(Hash.ZERO).header(), 3)));
         after.order(IntStream.range(0, Post.PER_PAGE)
-                .mapToObj(_ -> node.sign(0, Operation.Publish.of(ScriptedNode.SQUARE, textOf(0))))
+                .mapToObj(_ -> node.sign(after.history(), 0, Operation.Publish.of(ScriptedNode.SQUARE, textOf(0))))
                 .toList());
         node = after;
         client = clientOf(after);
@@ -81,9 +81,11 @@ class GivenUpErasureTest extends WithAnArchive {
     void itCanBeMadeAgain() {
         Action again = Action.sign(
                 node.network,
+                node.history(),
                 0,
                 ScriptedNode.KEY,
                 10_000,
+                Action.NO_EXPIRY,
                 client.erasureOf(ERASED).join());
         assertThat(node.order(List.of(again)).outcome(0).succeeded()).isTrue();
         archiver.catchUp();

@@ -41,6 +41,7 @@ import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -229,8 +230,23 @@ final class ScriptedNode implements Host, AutoCloseable {
     }
 
     Action sign(long signer, Operation operation) {
+        return sign(history(), signer, operation);
+    }
+
+    Action sign(HistoryId history, long signer, Operation operation) {
         SigningKey key = signer < members ? KEY : operatorKey((int) signer - members);
-        return Action.sign(network, signer, key, nextNumbers.merge(signer, 1L, Long::sum) - 1, operation);
+        return Action.sign(
+                network,
+                history,
+                signer,
+                key,
+                nextNumbers.merge(signer, 1L, Long::sum) - 1,
+                Action.NO_EXPIRY,
+                operation);
+    }
+
+    HistoryId history() {
+        return ledger.committee().histories().current();
     }
 
     /** The seats have then sealed as much. */

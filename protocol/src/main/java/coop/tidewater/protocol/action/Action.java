@@ -1,7 +1,5 @@
 package coop.tidewater.protocol.action;
 
-import coop.tidewater.protocol.roster.HistoryId;
-import coop.tidewater.protocol.roster.Histories;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
@@ -11,6 +9,8 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SignedMessage;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Histories;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -91,7 +91,14 @@ public final class Action implements Transaction {
     }
 
     /** For a network that may have been rescued. Those without a history sign for the first. */
-    public static Action sign(Hash network, HistoryId history, long signer, SigningKey key, long number, long expiryMillis, Operation operation) {
+    public static Action sign(
+            Hash network,
+            HistoryId history,
+            long signer,
+            SigningKey key,
+            long number,
+            long expiryMillis,
+            Operation operation) {
         return create(network, history, signer, key.publicKey(), number, expiryMillis, operation, key::sign);
     }
 
@@ -107,8 +114,18 @@ public final class Action implements Transaction {
         return create(network, HistoryId.FIRST, signer, key, number, expiryMillis, operation, sign);
     }
 
-    public static Action create(Hash network, HistoryId history, long signer, PublicKey key, long number, long expiryMillis, Operation operation, Function<byte[], Signature> sign) {
-        var out = new Encoder().octet(history.isFirst() ? VERSION : AFTER_A_RESCUE).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
+    public static Action create(
+            Hash network,
+            HistoryId history,
+            long signer,
+            PublicKey key,
+            long number,
+            long expiryMillis,
+            Operation operation,
+            Function<byte[], Signature> sign) {
+        var out = new Encoder()
+                .octet(history.isFirst() ? VERSION : AFTER_A_RESCUE)
+                .raw(network.bytes(), 0, NETWORK_TAG_BYTES);
         if (!history.isFirst()) {
             history.encodeLater(out);
         }

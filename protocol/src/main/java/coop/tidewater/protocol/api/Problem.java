@@ -28,7 +28,8 @@ public record Problem(Code code, String detail, Optional<OverQuota> overQuota) i
             Code.MALFORMED,
             "the network's version of the protocol has no such action; its operators must vote for the upgrade first");
     public static final Problem ENDED_BY_A_RESCUE = new Problem(
-            Code.EXPIRED, "it does not name the network's last rescue, so it was never applied, and never will be. Check what it names, and sign it again");
+            Code.EXPIRED,
+            "it does not name the network's last rescue, so it was never applied, and never will be. Check what it names, and sign it again");
     public static final Problem BADLY_SIGNED = new Problem(
             Code.BAD_SIGNATURE,
             "it was not made over these bytes by the action's key, or a new key's proof of possession fails");
@@ -128,8 +129,9 @@ public record Problem(Code code, String detail, Optional<OverQuota> overQuota) i
             case FROZEN ->
                 new Problem(
                         Code.FROZEN, "its co-op or a vote on its keys holds it; it keeps its credits and can be paid");
-            case OTHER_HISTORY -> new Problem(Code.WRONG_NETWORK, "it was signed after a rescue that is not in this node's history");
-case OPEN -> throw new IllegalArgumentException("nothing is wrong with " + action);
+            case OTHER_HISTORY ->
+                new Problem(Code.WRONG_NETWORK, "it was signed after a rescue that is not in this node's history");
+            case OPEN -> throw new IllegalArgumentException("nothing is wrong with " + action);
         };
     }
 

@@ -1,9 +1,5 @@
 package coop.tidewater.protocol.api;
 
-import java.util.Optional;
-import coop.tidewater.protocol.state.UsedNumbers;
-import coop.tidewater.protocol.state.NumberedAccount;
-import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Transaction;
@@ -15,14 +11,18 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Inclusion;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A node's answer to one {@link Request}. */
@@ -101,7 +101,10 @@ public sealed interface Response
             return switch (accountOf(action).map(NumberedAccount::use).orElse(UsedNumbers.Use.FREE)) {
                 case USED -> Problem.of(Standing.NUMBER_USED, action);
                 case RETIRED -> Problem.of(Standing.NUMBER_RETIRED, action);
-                case FREE -> action.hasExpiredAt(anchor().header().timeMillis()) ? Problem.of(Standing.EXPIRED, action) : Problem.ENDED_BY_A_RESCUE;
+                case FREE ->
+                    action.hasExpiredAt(anchor().header().timeMillis())
+                            ? Problem.of(Standing.EXPIRED, action)
+                            : Problem.ENDED_BY_A_RESCUE;
             };
         }
 

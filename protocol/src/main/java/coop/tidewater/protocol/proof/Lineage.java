@@ -1,7 +1,5 @@
 package coop.tidewater.protocol.proof;
 
-import coop.tidewater.protocol.roster.HistoryId;
-import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.Block;
@@ -9,7 +7,8 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
-
+import coop.tidewater.protocol.roster.Histories;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -54,7 +54,12 @@ public final class Committee {
         EpochId begun =
                 roster.version() == Version.FIRST ? id.afterVersion1(block, network) : EpochId.after(block, network);
         boolean beginsAHistory = roster.version() >= Version.FOURTH && block.isRestart();
-        return new Committee(network, begun, next, block.isRestart() ? null : this, beginsAHistory ? histories.then(HistoryId.after(begun.hash())) : histories);
+        return new Committee(
+                network,
+                begun,
+                next,
+                block.isRestart() ? null : this,
+                beginsAHistory ? histories.then(HistoryId.after(begun.hash())) : histories);
     }
 
     public Hash network() {

@@ -18,7 +18,6 @@ import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PaidRequests;
-
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
@@ -143,7 +142,8 @@ public final class Sorts {
     public static final Sort<Long, Boolean> ACCOUNTS = new Sort<>(24, Owner.Kind.COOP, Format.NUMBER, Format.NOTHING);
 
     /** In the tree of co-op 0, by a restart's height: how many accounts it left. A higher number may have been somebody else's before. */
-    public static final Sort<Long, Long> ACCOUNTS_AT_RESTART = new Sort<>(98, Owner.Kind.COOP, Format.NUMBER, Format.NUMBER);
+    public static final Sort<Long, Long> ACCOUNTS_AT_RESTART =
+            new Sort<>(98, Owner.Kind.COOP, Format.NUMBER, Format.NUMBER);
 
     private static final List<Sort<?, ?>> ALL = List.of(
             MORE_ROLES,

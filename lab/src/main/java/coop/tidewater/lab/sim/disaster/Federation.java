@@ -1,7 +1,5 @@
 package coop.tidewater.lab.sim.disaster;
 
-import coop.tidewater.protocol.roster.Committee;
-import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.sim.time.Scheduler;
@@ -18,6 +16,8 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -173,7 +173,8 @@ final class Federation implements AutoCloseable {
     }
 
     private Action sign(long account, Operation operation) {
- HistoryId history = serving().isEmpty() ? HistoryId.FIRST : committee().histories().current();
+        HistoryId history =
+                serving().isEmpty() ? HistoryId.FIRST : committee().histories().current();
         return Action.sign(genesis.hash(), history, account, keyOf(account), ++lastNumber, Action.NO_EXPIRY, operation);
     }
 
@@ -234,11 +235,11 @@ final class Federation implements AutoCloseable {
 
     /** By the node that answers from the highest block. */
     Roster roster() {
- return committee().roster();
-}
+        return committee().roster();
+    }
 
-private Committee committee() {
- return serving().stream()
+    private Committee committee() {
+        return serving().stream()
                 .map(running -> running.node().ledger())
                 .max(Comparator.comparingLong(
                         ledger -> ledger.certified().header().height()))
