@@ -349,6 +349,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 ## Version 4
 
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
+- [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-frozen-rules](v4-frozen-rules.md) The rules of versions 2 and 3 as one frozen copy, joined to the live ledger by bytes
 - [v4-histories](v4-an-action-names-its-history.md) A rescue makes every earlier action expire
