@@ -353,6 +353,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-frozen-rules](v4-frozen-rules.md) The rules of versions 2 and 3 as one frozen copy, joined to the live ledger by bytes
 - [v4-histories](v4-an-action-names-its-history.md) A rescue makes every earlier action expire
+- [v4-space-feeds](v4-a-chain-for-each-space.md) A space's actions are linked in their receipts, so that its feed can omit none
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
 

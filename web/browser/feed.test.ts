@@ -1,6 +1,6 @@
-/** The library's feed of an account, behind a node that leaves entries out. */
+/** The library's feed of accounts and spaces, behind a node that leaves entries out. */
 import { expect } from "@playwright/test";
-import { Client, feed } from "../src/index.ts";
+import { Client, feed, salted } from "../src/index.ts";
 import { test } from "./network.ts";
 import { Relay } from "./relay.ts";
 
@@ -32,3 +32,32 @@ test("a node cannot leave a payment out of an account's feed", async ({ network 
   expect(brought).toEqual(toBob);
   expect(complaints[0]).toContain("leaves out");
 });
+
+for (const [index, what] of [
+  [0, "the first post"],
+  [1, "a later post"],
+  [3, "the last erasure"],
+] as const) {
+  test(`nor ${what} out of a space's feed`, async ({ network }) => {
+    const [alice, carol] = [network.member("alice"), network.member("carol")];
+    const post = () => carol.act({ kind: "post", space: 0n, body: salted(new TextEncoder().encode("Hello")) });
+    const pay = () => alice.act({ kind: "transfer", recipient: 1n, amount: 1n });
+    const erase = () => carol.act({ kind: "erase", post: 0n, proof: undefined });
+    const positions: bigint[] = [];
+    for (const step of [post, post, pay, erase, pay]) positions.push((await step()).receipt.inclusion.position);
+    await network.settle();
+    const liar = await Relay.before(network.urls[0]);
+    liar.conduct = { omits: positions.slice(index, index + 1) };
+    const complaints: string[] = [];
+    const onSetback = ({ message }: Error) => complaints.push(message);
+    const client = new Client({ network: network.id, nodes: [liar.url, String(network.urls[1])] });
+
+    const brought: bigint[] = [];
+    for await (const { receipt } of feed(client, 0n, { accounts: [1n], spaces: [0n], onSetback })) {
+      if (brought.push(receipt.inclusion.position) === positions.length || brought.at(-1) === positions.at(-1)) break;
+    }
+
+    expect(brought).toEqual(positions);
+    expect(complaints[0]).toContain("leaves out");
+  });
+}

@@ -6,6 +6,7 @@ import { type Client, MAX_AGE_MILLIS } from "./client.ts";
 import { hash, Path } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
 import { FeedLines } from "./feed-lines.ts";
+import { FeedSpaces, spaceOf } from "./feed-spaces.ts";
 import type { NodeLink } from "./node.ts";
 import { queries } from "./queries.ts";
 import { type AnyEntry, entryOf, isRestart, movementsOf } from "./receipts.ts";
@@ -16,6 +17,8 @@ import { decode, equal, fromHex, list, record, varint, whole } from "./wire.ts";
 
 /** A feed that brings nothing recent for this long moves to another node, in case this one is keeping actions back. */
 const QUIET_FEED_MILLIS = 20_000;
+/** So many entries that wait for a space's next action show that the node is not quiet. */
+const MANY_HELD = 1_000;
 const PAUSE_BETWEEN_FEEDS_MILLIS = 250;
 /** A node takes a request line of 4,096 bytes. */
 const MAX_FILTER_CHARACTERS = 3_900;
@@ -34,7 +37,7 @@ export function cursorAfter({ verifier }: Client, { receipt }: AnyEntry): Uint8A
 }
 
 export interface Following extends Omit<Trying, "patienceMillis"> {
-  /** With either of these, only what is about one of them. That nothing of a space is left out is only the node's word. */
+  /** With either of these, only what is about one of them. None can be left out, but of a space before version 4. */
   readonly accounts?: readonly bigint[];
   readonly spaces?: readonly bigint[];
 }
@@ -71,6 +74,8 @@ export async function* feed(
     const stop = () => hangUp.abort();
     let isAtFault = false;
     const events = new Events(client, link, hangUp.signal);
+    const links = new FeedSpaces(client, spaces, following);
+
     let quiet = setTimeout(stop, QUIET_FEED_MILLIS);
     signal?.addEventListener("abort", stop);
     try {
@@ -86,23 +91,33 @@ export async function* feed(
         restarts ??= restartsAtStart();
       wasFruitless = true;
       if (restarts) [after, restarts] = [keptOf(after, restarts, client), client.verifier.restartsFrom(0n)];
-      for await (const entry of events.entries(`/v1/feed?after=${after}${filter}`)) {
+      // Those that wait for a later action of some space to show that it had none before them. The next is at `first`.
+      let [held, first]: [AnyEntry[], number] = [[], 0];
+      reading: for await (const next of events.entries(`/v1/feed?after=${after}${filter}`)) {
         restarts ??= restartsAtStart();
         if (keptOf(after, restarts, client) < after) break;
-        if (!entry) continue;
-        const { position } = entry.receipt.inclusion;
-        prove(filter ? position > after : position === after + 1n, "position", "the feed skips or repeats an action");
-        prove(!filter || isAbout(entry, accounts, spaces), "action", "the feed holds what was not asked for");
-        const passed = await lines.skip(after, position - 1n);
-        if (passed === undefined) break;
-        prove(passed === position - 1n, "position", "the feed leaves out an entry");
-        after = position;
-        restarts = client.verifier.restartsFrom(0n);
-        wasFruitless = false;
-        const isRecent = Date.now() - Number(entry.receipt.block.header.time) < MAX_AGE_MILLIS;
-        if (isRecent) clearTimeout(quiet);
-        yield entry;
-        if (isRecent) quiet = setTimeout(stop, QUIET_FEED_MILLIS);
+        if (!next) continue;
+        const [last, own] = [held.at(-1)?.receipt.inclusion.position ?? after, next.receipt.inclusion.position];
+        prove(filter ? own > last : own === last + 1n, "position", "the feed skips or repeats an action");
+        prove(!filter || isAbout(next, accounts, spaces), "action", "the feed holds what was not asked for");
+        links.take(next, after);
+        if (held.push(next) % MANY_HELD === 0) quiet = renewed(quiet, stop);
+        for (let entry = held[first]; entry; entry = held[++first]) {
+          const { position } = entry.receipt.inclusion;
+          if ((await links.skip(after, position - 1n)) < position - 1n) continue reading;
+          const passed = await lines.skip(after, position - 1n);
+          if (passed === undefined || keptOf(after, restarts, client) < after || client.isGivenUp(entry.receipt.block))
+            break reading;
+          prove(passed === position - 1n, "position", "the feed leaves out an entry");
+          after = position;
+          restarts = client.verifier.restartsFrom(0n);
+          wasFruitless = false;
+          const isRecent = Date.now() - Number(entry.receipt.block.header.time) < MAX_AGE_MILLIS;
+          if (isRecent) clearTimeout(quiet);
+          yield entry;
+          if (isRecent) quiet = renewed(quiet, stop);
+        }
+        [held, first] = [[], 0];
       }
     } catch (error) {
       isAtFault = !hangUp.signal.aborted;
@@ -112,10 +127,18 @@ export async function* feed(
       signal?.removeEventListener("abort", stop);
       stop();
     }
-    if (filter && !isAtFault) after = (await lines.skip(after, events.passed(after)).catch(() => undefined)) ?? after;
+    // What was held back has not been given, so a new count of the spaces' actions begins where the feed stands.
+    const fresh = new FeedSpaces(client, spaces, following);
+    const resumed = async () => lines.skip(after, await fresh.skip(after, events.passed(after)));
+    if (filter && !isAtFault) after = (await resumed().catch(() => undefined)) ?? after;
     client.nodes.turnFrom(link);
     await pause(PAUSE_BETWEEN_FEEDS_MILLIS);
   }
+}
+
+function renewed(quiet: ReturnType<typeof setTimeout>, stop: () => void): ReturnType<typeof setTimeout> {
+  clearTimeout(quiet);
+  return setTimeout(stop, QUIET_FEED_MILLIS);
 }
 
 /** What is left of a position that was reached when those were all the restarts. */
@@ -137,12 +160,10 @@ export function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: re
   const { signer, operation } = entry.action;
   const hasBounced = operation.kind === "collect" && entry.receipt.inclusion.outcome.verdict === "payer short";
   if (hasBounced && accounts.includes(operation.payer)) return true;
-  // An erasure names only its post, so which space that is in is the node's word.
-  if (operation.kind === "erase" && spaces.length > 0) return true;
-  const isNew = operation.kind === "createSpace" || operation.kind === "createClosedSpace";
-  const created = isNew ? entry.receipt.inclusion.outcome.created : undefined;
-  const space = "space" in operation ? operation.space : created;
-  return accounts.includes(signer) || (space !== undefined && spaces.includes(space));
+  const space = spaceOf(entry);
+  // Before version 4 an erasure names only its post, so which space that is in is the node's word.
+  const isOfASpace = space === undefined ? operation.kind === "erase" && spaces.length > 0 : spaces.includes(space);
+  return accounts.includes(signer) || isOfASpace;
 }
 
 /** One connection's events: blocks, each followed by some of its entries. */

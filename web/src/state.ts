@@ -287,8 +287,9 @@ export type RunRecord = Decoded<typeof RunRecord>;
 /** A ban, or an invitation that the guest's account does not show. */
 export const Listing = record({ account: varint, moderator: varint, isBan: flag });
 
-const [IS_OPEN, SPACE_HAS_TREE, IS_CLOSED] = [1n, 2n, 4n];
-const SpaceHead = record({ name: text, flags: where(varint, (flags) => flags < 8n, "a space has an unknown flag") });
+const [IS_OPEN, SPACE_HAS_TREE, IS_CLOSED, HAS_ACTION] = [1n, 2n, 4n, 8n];
+const SpaceHead = record({ name: text, flags: where(varint, (flags) => flags < 16n, "a space has an unknown flag") });
+const Position = where(varint, (position) => position > 0n, "a space is padded");
 const SpaceFields = record({
   members: varint,
   admins: varint,
@@ -310,6 +311,8 @@ export interface Space extends Decoded<typeof SpaceFields> {
   readonly open: boolean;
   /** Only a closed space has it. */
   readonly secrecy?: Secrecy;
+  /** The position of the last action that has created or changed it, if any has since version 4. */
+  readonly newestAction?: bigint;
   readonly tree?: TreeRoot;
 }
 
@@ -322,17 +325,23 @@ export const Space: Codec<Space> = {
       ...SpaceFields.read(reader),
       ...(flags & SPACE_HAS_TREE ? { tree: TreeRoot.read(reader) } : {}),
       ...(flags & IS_CLOSED ? { secrecy: Secrecy.read(reader) } : {}),
+      ...(flags & HAS_ACTION ? { newestAction: Position.read(reader) } : {}),
     };
   },
-  encode: ({ name, open, tree, secrecy, ...fields }) =>
+  encode: ({ name, open, tree, secrecy, newestAction, ...fields }) =>
     concat(
       SpaceHead.encode({
         name,
-        flags: (open ? IS_OPEN : 0n) | (tree ? SPACE_HAS_TREE : 0n) | (secrecy ? IS_CLOSED : 0n),
+        flags:
+          (open ? IS_OPEN : 0n) |
+          (tree ? SPACE_HAS_TREE : 0n) |
+          (secrecy ? IS_CLOSED : 0n) |
+          (newestAction ? HAS_ACTION : 0n),
       }),
       SpaceFields.encode(fields),
       ...(tree ? [TreeRoot.encode(tree)] : []),
       ...(secrecy ? [Secrecy.encode(secrecy)] : []),
+      ...(newestAction ? [Position.encode(newestAction)] : []),
     ),
 };
 

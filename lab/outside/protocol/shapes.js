@@ -268,7 +268,7 @@ const treeRoot = (r) => ({ page: r.varint(), hash: r.hex(), numbers: r.varint(),
 function space(r) {
   const [name, flags] = [r.text(), r.varint()];
   return { name, open: (flags & 1) > 0, members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint(), oldListings: r.list(listing), tree: flags & 2 ? treeRoot(r) : null,
-    ...(flags & 4 && { secrecy: { showsPast: r.flag(), turn: r.varint(), keyEpochPlusOne: r.varint(), newestNotePlusOne: r.varint() } }) };
+    ...(flags & 4 && { secrecy: { showsPast: r.flag(), turn: r.varint(), keyEpochPlusOne: r.varint(), newestNotePlusOne: r.varint() } }), ...(flags & 8 && { newestAction: r.varint() }) };
 }
 
 export const run = (r) => ({ payer: r.varint(), name: r.text(), rowCount: r.varint(), root: r.hex(), unpaid: setBits(r.bytes()), skipping: setBits(r.bytes()) });

@@ -1,5 +1,6 @@
 package coop.tidewater.cli;
 
+import coop.tidewater.client.Endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +50,7 @@ class FilteredFeedTest {
                             "pay bob 4 --as alice")
                     .forEach(network::succeeds);
             var liar = HttpServer.create(
-                    new InetSocketAddress("127.0.0.1", 0), 0, "/v1/feed", call -> relay(call, network));
+                    new InetSocketAddress("127.0.0.1", 0), 0, "/v1/feed", call -> relay(call, network, "\"amount\":2,"));
             liar.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
             liar.start();
             try {
@@ -62,6 +63,36 @@ class FilteredFeedTest {
             assertThat(tables.rows("select amount from lines order by position"))
                     .containsExactly("1", "2", "4");
             tables.requireProvedStatements(network);
+        }
+    }
+
+    @Test
+    void norCanOneLeaveOutAnyActionOfASpace(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder)) {
+            List.of("space post 0 one --as carol", "space post 0 two --as carol", "pay bob 1 --as alice", "space erase 0 --as carol", "pay bob 2 --as alice")
+                    .forEach(network::succeeds);
+
+            for (long dropped : List.of(1L, 2L, 4L)) {
+                var liar = HttpServer.create(
+                        new InetSocketAddress("127.0.0.1", 0), 0, "/v1/feed", call -> relay(call, network, "{\"position\":" + dropped + ","));
+                liar.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+                liar.start();
+                var nodes = new ArrayList<>(network.wallet().network().nodes());
+                nodes.addFirst(Endpoint.plain(liar.getAddress()));
+                var faults = new ArrayList<LedgerException>();
+                var positions = new ArrayList<Long>();
+                try (var client = LedgerClient.of(network.wallet().network().id(), nodes, Patience.STANDARD);
+                        var feed = LedgerFeed.about(client, FeedCursor.after(client, 0), Set.of(1L), Set.of(0L), faults::add)) {
+                    while (!positions.contains(5L)) {
+                        feed.next().entries().forEach(entry -> positions.add(entry.position()));
+                    }
+                } finally {
+                    liar.stop(0);
+                }
+
+                assertThat(positions).containsExactly(1L, 2L, 3L, 4L, 5L);
+                assertThat(faults.getFirst()).hasMessageContaining("left out an entry");
+            }
         }
     }
 
@@ -115,14 +146,14 @@ class FilteredFeedTest {
         }
     }
 
-    private static void relay(HttpExchange call, SmallNetwork network) throws IOException {
+    private static void relay(HttpExchange call, SmallNetwork network, String dropped) throws IOException {
         URI feed = URI.create("http://" + network.config().api() + call.getRequestURI());
         try (call;
                 var events =
                         new BufferedReader(new InputStreamReader(feed.toURL().openStream(), UTF_8))) {
             call.sendResponseHeaders(200, 0);
             for (String line; (line = events.readLine()) != null; ) {
-                call.getResponseBody().write((line.contains("\"amount\":2,") ? "" : line + "\n").getBytes(UTF_8));
+                call.getResponseBody().write((line.contains(dropped) ? "" : line + "\n").getBytes(UTF_8));
                 call.getResponseBody().flush();
             }
         }

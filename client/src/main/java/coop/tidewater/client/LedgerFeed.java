@@ -62,8 +62,8 @@ public final class LedgerFeed implements AutoCloseable {
     }
 
     /**
-     * What is about some accounts and spaces. The accounts' entries are held back until their proved chains show that none is missing. That
-     * none of a space's is missing is only the node's word.
+     * What is about some accounts and spaces. Entries are held back until their proved chains show that none is missing. A space has
+     * a chain only from version 4 on.
      *
      * @param onFault hears of each node that fails or leaves something out. The feed then turns to another
      */

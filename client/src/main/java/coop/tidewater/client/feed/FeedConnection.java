@@ -70,9 +70,10 @@ final class FeedConnection implements AutoCloseable {
                     }
                 });
         try {
-            FeedParser events = parser == null ? open() : parser;
+            int most = entries.size() + MAX_ENTRIES;
+ FeedParser events = parser == null ? open() : parser;
             parser = events;
-            while (position < wanted && entries.size() < MAX_ENTRIES) {
+            while (position < wanted && entries.size() < most) {
                 FeedParser.Step step = early == null ? events.next() : early;
                 early = step.position() > wanted ? step : null;
                 if (early == null) {

@@ -1,5 +1,8 @@
 package coop.tidewater.client.feed;
 
+import java.util.OptionalLong;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.client.LedgerFeed;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind;
@@ -32,14 +35,9 @@ public record FeedFilter(Set<Long> accounts, Set<Long> spaces) {
     }
 
     private boolean isInASpace(BlockBody.Leaf leaf) {
-        return leaf.transaction() instanceof Action action
-                && switch (action.operation().subject(action.signer())) {
-                    case Subject.ASpace(long space) -> spaces.contains(space);
-                    // An erasure does not name its space.
-                    case Subject.APost _ -> !spaces.isEmpty();
-                    default ->
-                        action.operation().kind().creates() == Kind.Creates.SPACE
-                                && leaf.outcome().created().stream().anyMatch(spaces::contains);
-                };
+        OptionalLong space = SpaceLink.spaceOf(leaf);
+        // Before version 4 an erasure does not name its space.
+        return space.isPresent() ? spaces.contains(space.getAsLong())
+                : !spaces.isEmpty() && leaf.transaction() instanceof Action action && action.operation() instanceof Operation.Erase;
     }
 }

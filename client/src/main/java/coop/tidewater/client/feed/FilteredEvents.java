@@ -1,5 +1,6 @@
 package coop.tidewater.client.feed;
 
+import java.util.OptionalLong;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.LedgerFeed;
@@ -21,7 +22,10 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A filtered feed from one node at a time. It chains each account's lines, and compares the result with the account's proved record. */
+/**
+ * A filtered feed from one node at a time. It holds entries back until the chain of each account and space, which ends in its proved
+ * record, shows that none is missing before them.
+ */
 public final class FilteredEvents implements FeedSource {
     private final LedgerClient client;
     private final FeedFilter filter;
@@ -30,6 +34,13 @@ public final class FilteredEvents implements FeedSource {
 
     /** As of the end of the last stretch. */
     private @Nullable Map<Long, LineChain> chains;
+
+    /** What the connection has brought beyond the last stretch, and where that stretch ended. */
+    private List<LedgerFeed.Entry> held = new ArrayList<>();
+
+    private long heldAfter;
+
+    
 
     private int turn;
 
@@ -45,22 +56,32 @@ public final class FilteredEvents implements FeedSource {
             return FeedSource.Stretch.none(position, newest);
         }
         Map<Long, LineChain> before = chains == null ? provedChainsAt(position) : chains;
-        List<NodeClient> nodes = client.nodes();
+        
+        SpaceEnds spaces = SpaceEnds.read(client, filter.spaces());
+ List<NodeClient> nodes = client.nodes();
         for (int tries = 1; ; tries++) {
             NodeClient node = nodes.get(turn % nodes.size());
             FeedConnection open = connectionAt(position, node);
-            var entries = new ArrayList<LedgerFeed.Entry>();
+            List<LedgerFeed.Entry> entries = held;
             LedgerException fault = null;
             try {
-                open.readThrough(newest.position(), entries);
+                open.readThrough(Math.max(newest.position(), spaces.newestAction()), entries);
             } catch (LedgerException e) {
                 fault = turnFrom(node, e);
             }
-            long through = open.position();
-            Map<Long, LineChain> extended = extend(before, entries);
-            if (through > position && extended.equals(provedChainsAt(through))) {
-                chains = extended;
-                return new FeedSource.Stretch(entries, through, through == newest.position() ? newest.timeMillis() : 0);
+            OptionalLong complete = spaces.completeThrough(position, open.position(), entries);
+            // Without a fault, no progress means that one space's next action is still far ahead.
+            if (complete.isPresent() && (complete.getAsLong() > position || fault == null)) {
+                long through = complete.getAsLong();
+                List<LedgerFeed.Entry> ready = entries.stream().takeWhile(entry -> entry.position() <= through).toList();
+                Map<Long, LineChain> extended = extend(before, ready);
+                if (through == position || extended.equals(provedChainsAt(through))) {
+                    chains = extended;
+                    
+ entries.subList(0, ready.size()).clear();
+                    heldAfter = through;
+                    return new FeedSource.Stretch(ready, through, through >= newest.position() ? newest.timeMillis() : 0);
+                }
             }
             if (fault == null) {
                 fault = turnFrom(node, LedgerException.forged("the feed left out an entry after position " + position));
@@ -72,8 +93,10 @@ public final class FilteredEvents implements FeedSource {
     }
 
     private FeedConnection connectionAt(long position, NodeClient node) {
-        if (connection == null || connection.position() != position) {
-            hangUp();
+        if (connection == null || heldAfter != position) {
+ hangUp();
+ held = new ArrayList<>();
+ heldAfter = position;
             connection = new FeedConnection(client, node, filter, position);
         }
         return connection;

@@ -18,10 +18,11 @@ import java.util.stream.Collectors;
 /**
  * What came of an action that took a position.
  *
- * @param created the number of the account, space, post or proposal that it created, if any. With <em>already enrolled</em>, the key's account
+ * @param created the number of the account, space, post or proposal that it created, if any. With <em>already enrolled</em>, the key's
+ *     account; for an erasure, the post's space
  * @param skipped by place, why a batch left a row out
- * @param salt 0 for none. A row of a pay run has no signature, so without one its hash in a colleague's receipt would confirm a guess of the wage. It is
- *     no part of what came of it, so {@link #equals} ignores it
+ * @param salt 0 for none. A row of a pay run has no signature, so without one its hash in a colleague's receipt would confirm a guess of the wage. An
+ *     action in a space needs none, and has its {@linkplain #previousInSpace link} there. It is no part of what came of it, so {@link #equals} ignores it
  */
 public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, Verdict> skipped, long salt) {
     public static final Outcome DONE = new Outcome(Verdict.DONE, OptionalLong.empty());
@@ -75,8 +76,19 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
         return with(OF_A_BATCH);
     }
 
-    public boolean isOfASaltedRow() {
-        return salt < 0;
+    /** For an action that has changed a space, after the one at that position. */
+    public Outcome linkedTo(long previousInSpace) {
+        return with(previousInSpace | Long.MIN_VALUE);
+    }
+
+    /** Only for an action's own outcome. The link is written where a row has its salt, so that every earlier library can read it. */
+    public OptionalLong previousInSpace() {
+        return salt < 0 ? OptionalLong.of(salt & Long.MAX_VALUE) : OptionalLong.empty();
+    }
+
+    /** For the outcome at that position. A link leads to an earlier one, and a row's random salt as good as never does. */
+    public boolean isOfASaltedRow(long position) {
+        return previousInSpace().orElse(0) >= position;
     }
 
     private Outcome with(long newSalt) {

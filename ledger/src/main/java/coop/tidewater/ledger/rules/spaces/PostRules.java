@@ -74,24 +74,27 @@ public final class PostRules {
         return Outcome.creating(number);
     }
 
-    public Verdict erase(ActingAccount signer, Operation.Erase erase) {
+    /** The outcome names the post's space, which the action does not, so that the erasure can be chained there. */
+    public Outcome erase(ActingAccount signer, Operation.Erase erase) {
         long number = erase.post();
         if (number >= posts.count()) {
-            return Verdict.NO_SUCH_POST;
+            return Outcome.of(Verdict.NO_SUCH_POST);
         }
         // A full page may be dropped, or not yet fetched, or lost. No outcome may wait for it.
         Optional<Post> post = number / Post.PER_PAGE >= olderPosts / Post.PER_PAGE
                 ? Optional.of(posts.get(number))
                 : erase.proof().filter(proof -> holds(proof, number)).map(Operation.Erase.Authorship::record);
         if (post.isEmpty()) {
-            return Verdict.AUTHORSHIP_UNPROVED;
+            return Outcome.of(Verdict.AUTHORSHIP_UNPROVED);
         }
         if (post.get().author() != signer.number()
                 && post.get().space() != Post.mailboxOf(signer.number())
                 && !members.moderates(signer.number(), post.get().space())) {
-            return Verdict.NOT_THE_AUTHOR;
+            return Outcome.of(Verdict.NOT_THE_AUTHOR);
         }
-        return erase(number);
+        Verdict verdict = erase(number);
+        long space = post.get().space();
+        return verdict == Verdict.DONE && space < Post.FIRST_MAILBOX ? Outcome.creating(space) : Outcome.of(verdict);
     }
 
     public Verdict erase(long number) {

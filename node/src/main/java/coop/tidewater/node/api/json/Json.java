@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.json;
 
+import coop.tidewater.protocol.statement.SpaceLink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
@@ -114,7 +115,7 @@ public final class Json {
                     .put("amount", credit.amount())
                     .put("reference", credit.reference());
         });
-        Concerned.spaceOf(new BlockBody.Leaf(transaction, outcome)).ifPresent(space -> json.put("space", space));
+        SpaceLink.spaceOf(new BlockBody.Leaf(transaction, outcome)).ifPresent(space -> json.put("space", space));
         switch (transaction) {
             case Action _ -> {}
             case Payment payment -> json.put("row", payment.row());

@@ -102,7 +102,7 @@ final class Bearer implements Visitor {
             return tellsOfAccount ? screen(Action.of(item.bytes()), answer) : answer;
         }
         if (audience == Audience.Everyone.KNOWING_ITS_ID && answer instanceof Response.Receipted(Receipt receipt)) {
-            return receipt.outcome().isOfASaltedRow()
+            return receipt.outcome().isOfASaltedRow(receipt.position())
                             && refusal(Audience.Everyone.OPERATORS).isPresent()
                     ? Problem.NO_RECEIPT
                     : answer;

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.privacy;
 
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind;
 import coop.tidewater.protocol.action.Payment;
@@ -49,22 +50,7 @@ public final class Concerned {
         var leaf = new BlockBody.Leaf(entry.transaction(), entry.receipt().outcome());
         var audiences = new ArrayList<Audience>();
         StatementLine.forEachParty(leaf, party -> audiences.add(new Audience.Readers(party)));
-        spaceOf(leaf).ifPresent(space -> audiences.add(new Audience.InSpace(space)));
+        SpaceLink.spaceOf(leaf).ifPresent(space -> audiences.add(new Audience.InSpace(space)));
         return entry.transaction() instanceof Ruling ? Audience.Everyone.MEMBERS : new Audience.AnyOf(audiences);
-    }
-
-    /** The space that it changed, if any. An erasure names only its post. */
-    public static OptionalLong spaceOf(BlockBody.Leaf leaf) {
-        if (!(leaf.transaction() instanceof Action action) || !leaf.outcome().succeeded()) {
-            return OptionalLong.empty();
-        }
-        return switch (action.operation().subject(action.signer())) {
-            case Subject.ASpace(long space) -> OptionalLong.of(space);
-            case Subject.Created _
-            when action.operation().kind().creates() == Kind.Creates.SPACE ->
-                leaf.outcome().created();
-            case Subject.Created _, Subject.AnAccount _, Subject.Payees _, Subject.APost _, Subject.Federation _ ->
-                OptionalLong.empty();
-        };
     }
 }

@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.read;
 
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
@@ -42,7 +43,7 @@ public final class OpenBlock {
     /** A subject in the high half and the index of a leaf about it in the low, sorted. All of the block's followers share it. */
     private long @Nullable [] bySubject;
 
-    /** The positions of the erasures, by subject. Each costs a read of the disk, so only a space's follower has them looked up. */
+    /** The positions of the erasures that name no space, as none did before version 4, by subject. Each costs a read of the disk, so only a space's follower has them looked up. */
     private @Nullable Map<Long, List<Long>> erasures;
 
     private OpenBlock(Block block, Ledger ledger) {
@@ -116,8 +117,7 @@ public final class OpenBlock {
             var found = new HashMap<Long, List<Long>>();
             for (int index = 0; index < leaves.size(); index++) {
                 BlockBody.Leaf leaf = leaves.get(index);
-                if (leaf.outcome().succeeded()
-                        && leaf.transaction() instanceof Action action
+                if (leaf.outcome().succeeded() && leaf.outcome().created().isEmpty() && leaf.transaction() instanceof Action action
                         && action.operation() instanceof Operation.Erase erase) {
                     found.computeIfAbsent(subjectOf(erase), _ -> new ArrayList<>())
                             .add(header().firstPosition() + index);
@@ -152,7 +152,7 @@ public final class OpenBlock {
             int index = i;
             StatementLine.forEachParty(
                     leaves.get(i), party -> keys.add(accountAsSubject(party) << Integer.SIZE | index));
-            Concerned.spaceOf(leaves.get(i))
+            SpaceLink.spaceOf(leaves.get(i))
                     .ifPresent(space -> keys.add(spaceAsSubject(space) << Integer.SIZE | index));
         }
         return keys.build().sorted().toArray();
