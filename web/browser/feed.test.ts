@@ -34,8 +34,8 @@ test("a node cannot leave a payment out of an account's feed", async ({ network 
 });
 
 for (const [index, what] of [
-  [0, "the first post"],
-  [1, "a later post"],
+  [1, "the first post"],
+  [2, "a later post"],
   [3, "the last erasure"],
 ] as const) {
   test(`nor ${what} out of a space's feed`, async ({ network }) => {
@@ -44,7 +44,7 @@ for (const [index, what] of [
     const pay = () => alice.act({ kind: "transfer", recipient: 1n, amount: 1n });
     const erase = () => carol.act({ kind: "erase", post: 0n, proof: undefined });
     const positions: bigint[] = [];
-    for (const step of [post, post, pay, erase, pay]) positions.push((await step()).receipt.inclusion.position);
+    for (const step of [pay, post, post, erase, pay]) positions.push((await step()).receipt.inclusion.position);
     await network.settle();
     const liar = await Relay.before(network.urls[0]);
     liar.conduct = { omits: positions.slice(index, index + 1) };

@@ -1,12 +1,12 @@
 package coop.tidewater.cli;
 
-import coop.tidewater.client.Endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.FeedCursor;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -50,7 +50,10 @@ class FilteredFeedTest {
                             "pay bob 4 --as alice")
                     .forEach(network::succeeds);
             var liar = HttpServer.create(
-                    new InetSocketAddress("127.0.0.1", 0), 0, "/v1/feed", call -> relay(call, network, "\"amount\":2,"));
+                    new InetSocketAddress("127.0.0.1", 0),
+                    0,
+                    "/v1/feed",
+                    call -> relay(call, network, "\"amount\":2,"));
             liar.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
             liar.start();
             try {
@@ -69,12 +72,20 @@ class FilteredFeedTest {
     @Test
     void norCanOneLeaveOutAnyActionOfASpace(@TempDir Path folder) throws Exception {
         try (var network = new SmallNetwork(folder)) {
-            List.of("space post 0 one --as carol", "space post 0 two --as carol", "pay bob 1 --as alice", "space erase 0 --as carol", "pay bob 2 --as alice")
+            List.of(
+                            "space post 0 one --as carol",
+                            "space post 0 two --as carol",
+                            "pay bob 1 --as alice",
+                            "space erase 0 --as carol",
+                            "pay bob 2 --as alice")
                     .forEach(network::succeeds);
 
             for (long dropped : List.of(1L, 2L, 4L)) {
                 var liar = HttpServer.create(
-                        new InetSocketAddress("127.0.0.1", 0), 0, "/v1/feed", call -> relay(call, network, "{\"position\":" + dropped + ","));
+                        new InetSocketAddress("127.0.0.1", 0),
+                        0,
+                        "/v1/feed",
+                        call -> relay(call, network, "{\"position\":" + dropped + ","));
                 liar.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
                 liar.start();
                 var nodes = new ArrayList<>(network.wallet().network().nodes());
@@ -82,7 +93,8 @@ class FilteredFeedTest {
                 var faults = new ArrayList<LedgerException>();
                 var positions = new ArrayList<Long>();
                 try (var client = LedgerClient.of(network.wallet().network().id(), nodes, Patience.STANDARD);
-                        var feed = LedgerFeed.about(client, FeedCursor.after(client, 0), Set.of(1L), Set.of(0L), faults::add)) {
+                        var feed = LedgerFeed.about(
+                                client, FeedCursor.after(client, 0), Set.of(1L), Set.of(0L), faults::add)) {
                     while (!positions.contains(5L)) {
                         feed.next().entries().forEach(entry -> positions.add(entry.position()));
                     }

@@ -122,7 +122,7 @@ class LedgerRulesTest {
         expect(Verdict.NO_SUCH_SPACE, 4, new Operation.Join(space + 1));
 
         assertThat(Town.read(ledger, new Query.OfSpace(space)))
-                .map(found -> found.withTree(Optional.empty()))
+                .map(found -> found.withTree(Optional.empty()).withAction(0))
                 .contains(Space.empty("board", false).withRoleChange(Optional.empty(), Optional.of(Role.ADMIN)));
     }
 

@@ -304,8 +304,10 @@ public final class Words {
     }
 
     private static String of(Action action, Outcome outcome) {
-        if (outcome.created().isEmpty() || action.operation() instanceof SealedTransfer || action.operation() instanceof Operation.Erase) {
- return of(outcome);
+        if (outcome.created().isEmpty()
+                || action.operation() instanceof SealedTransfer
+                || action.operation() instanceof Operation.Erase) {
+            return of(outcome);
         }
         long number = outcome.created().getAsLong();
         return of(outcome) + ", as "

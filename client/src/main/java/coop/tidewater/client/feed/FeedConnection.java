@@ -71,7 +71,7 @@ final class FeedConnection implements AutoCloseable {
                 });
         try {
             int most = entries.size() + MAX_ENTRIES;
- FeedParser events = parser == null ? open() : parser;
+            FeedParser events = parser == null ? open() : parser;
             parser = events;
             while (position < wanted && entries.size() < most) {
                 FeedParser.Step step = early == null ? events.next() : early;

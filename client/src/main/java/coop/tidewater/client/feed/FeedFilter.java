@@ -1,15 +1,13 @@
 package coop.tidewater.client.feed;
 
-import java.util.OptionalLong;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.client.LedgerFeed;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Kind;
-import coop.tidewater.protocol.action.Subject;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.statement.SpaceLink;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,7 +35,10 @@ public record FeedFilter(Set<Long> accounts, Set<Long> spaces) {
     private boolean isInASpace(BlockBody.Leaf leaf) {
         OptionalLong space = SpaceLink.spaceOf(leaf);
         // Before version 4 an erasure does not name its space.
-        return space.isPresent() ? spaces.contains(space.getAsLong())
-                : !spaces.isEmpty() && leaf.transaction() instanceof Action action && action.operation() instanceof Operation.Erase;
+        return space.isPresent()
+                ? spaces.contains(space.getAsLong())
+                : !spaces.isEmpty()
+                        && leaf.transaction() instanceof Action action
+                        && action.operation() instanceof Operation.Erase;
     }
 }

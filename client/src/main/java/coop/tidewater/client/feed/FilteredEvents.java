@@ -1,6 +1,5 @@
 package coop.tidewater.client.feed;
 
-import java.util.OptionalLong;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.LedgerFeed;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -40,8 +40,6 @@ public final class FilteredEvents implements FeedSource {
 
     private long heldAfter;
 
-    
-
     private int turn;
 
     public FilteredEvents(LedgerClient client, FeedFilter filter, Consumer<LedgerException> onFault) {
@@ -56,9 +54,9 @@ public final class FilteredEvents implements FeedSource {
             return FeedSource.Stretch.none(position, newest);
         }
         Map<Long, LineChain> before = chains == null ? provedChainsAt(position) : chains;
-        
+
         SpaceEnds spaces = SpaceEnds.read(client, filter.spaces());
- List<NodeClient> nodes = client.nodes();
+        List<NodeClient> nodes = client.nodes();
         for (int tries = 1; ; tries++) {
             NodeClient node = nodes.get(turn % nodes.size());
             FeedConnection open = connectionAt(position, node);
@@ -73,14 +71,17 @@ public final class FilteredEvents implements FeedSource {
             // Without a fault, no progress means that one space's next action is still far ahead.
             if (complete.isPresent() && (complete.getAsLong() > position || fault == null)) {
                 long through = complete.getAsLong();
-                List<LedgerFeed.Entry> ready = entries.stream().takeWhile(entry -> entry.position() <= through).toList();
+                List<LedgerFeed.Entry> ready = entries.stream()
+                        .takeWhile(entry -> entry.position() <= through)
+                        .toList();
                 Map<Long, LineChain> extended = extend(before, ready);
                 if (through == position || extended.equals(provedChainsAt(through))) {
                     chains = extended;
-                    
- entries.subList(0, ready.size()).clear();
+
+                    entries.subList(0, ready.size()).clear();
                     heldAfter = through;
-                    return new FeedSource.Stretch(ready, through, through >= newest.position() ? newest.timeMillis() : 0);
+                    return new FeedSource.Stretch(
+                            ready, through, through >= newest.position() ? newest.timeMillis() : 0);
                 }
             }
             if (fault == null) {
@@ -94,9 +95,9 @@ public final class FilteredEvents implements FeedSource {
 
     private FeedConnection connectionAt(long position, NodeClient node) {
         if (connection == null || heldAfter != position) {
- hangUp();
- held = new ArrayList<>();
- heldAfter = position;
+            hangUp();
+            held = new ArrayList<>();
+            heldAfter = position;
             connection = new FeedConnection(client, node, filter, position);
         }
         return connection;

@@ -29,7 +29,7 @@ public record Space(
         List<Listing> version1Listings,
         Optional<TreeRoot> tree,
         Optional<Secrecy> secrecy,
- long newestAction)
+        long newestAction)
         implements StateRecord {
     public static final int MAX_NAME_BYTES = 100;
 
@@ -67,7 +67,8 @@ public record Space(
                 newestPost,
                 version1Listings,
                 tree,
-                newMembers == members ? secrecy : secrecy.map(Secrecy::withOtherMembers), newestAction);
+                newMembers == members ? secrecy : secrecy.map(Secrecy::withOtherMembers),
+                newestAction);
     }
 
     private static int countAsMember(Optional<Role> role) {
@@ -110,19 +111,23 @@ public record Space(
                 in.varint() - 1,
                 in.list(MAX_LISTINGS, Listing::decode),
                 (flags & HAS_TREE) != 0 ? Optional.of(TreeRoot.decode(in)) : Optional.empty(),
-                (flags & CLOSED) != 0 ? Optional.of(Secrecy.decode(in)) : Optional.empty(), (flags & HAS_ACTION) != 0 ? decodePosition(in) : 0);
-}
+                (flags & CLOSED) != 0 ? Optional.of(Secrecy.decode(in)) : Optional.empty(),
+                (flags & HAS_ACTION) != 0 ? decodePosition(in) : 0);
+    }
 
-private static long decodePosition(Decoder in) {
- long position = in.varint();
- require(position > 0, "a space is padded");
- return position;
+    private static long decodePosition(Decoder in) {
+        long position = in.varint();
+        require(position > 0, "a space is padded");
+        return position;
     }
 
     @Override
     public void encode(Encoder out) {
         out.text(name)
-                .varint((open ? OPEN : 0) | (tree.isPresent() ? HAS_TREE : 0) | (secrecy.isPresent() ? CLOSED : 0) | (newestAction > 0 ? HAS_ACTION : 0))
+                .varint((open ? OPEN : 0)
+                        | (tree.isPresent() ? HAS_TREE : 0)
+                        | (secrecy.isPresent() ? CLOSED : 0)
+                        | (newestAction > 0 ? HAS_ACTION : 0))
                 .varint(members)
                 .varint(admins)
                 .varint(posts)
@@ -130,8 +135,8 @@ private static long decodePosition(Decoder in) {
         out.list(version1Listings, Listing::encode);
         tree.ifPresent(root -> root.encode(out));
         secrecy.ifPresent(found -> found.encode(out));
- if (newestAction > 0) {
- out.varint(newestAction);
- }
+        if (newestAction > 0) {
+            out.varint(newestAction);
+        }
     }
 }

@@ -1,10 +1,8 @@
 package coop.tidewater.node.api.json;
 
-import coop.tidewater.protocol.statement.SpaceLink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
-import coop.tidewater.node.api.privacy.Concerned;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
@@ -29,6 +27,7 @@ import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Instant;
 import java.util.Collection;

@@ -1,20 +1,16 @@
 package coop.tidewater.node.api.privacy;
 
-import coop.tidewater.protocol.statement.SpaceLink;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Kind;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
-import coop.tidewater.protocol.action.Subject;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** The audiences of what is asked for by a number that does not say whose it is. */
 public final class Concerned {

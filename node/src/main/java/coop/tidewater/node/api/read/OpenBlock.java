@@ -1,12 +1,10 @@
 package coop.tidewater.node.api.read;
 
-import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.node.api.privacy.Audience;
-import coop.tidewater.node.api.privacy.Concerned;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Response;
@@ -19,6 +17,7 @@ import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,7 +116,9 @@ public final class OpenBlock {
             var found = new HashMap<Long, List<Long>>();
             for (int index = 0; index < leaves.size(); index++) {
                 BlockBody.Leaf leaf = leaves.get(index);
-                if (leaf.outcome().succeeded() && leaf.outcome().created().isEmpty() && leaf.transaction() instanceof Action action
+                if (leaf.outcome().succeeded()
+                        && leaf.outcome().created().isEmpty()
+                        && leaf.transaction() instanceof Action action
                         && action.operation() instanceof Operation.Erase erase) {
                     found.computeIfAbsent(subjectOf(erase), _ -> new ArrayList<>())
                             .add(header().firstPosition() + index);
