@@ -18,6 +18,9 @@ expiry. That took `LostNumbers`, a list of what each operation names, two sorts 
 
 The TypeScript outbox no longer guesses what a lost action names. Under version 4 it has expired. Under earlier versions the outbox waits until it has, and sends nothing.
 
+**A wrong first version** let the restart itself prove an action expired. A node sends an epoch's beginning only with a block of that epoch, so for the three seconds until the next block, honest nodes seemed to call open actions closed.
+`lab/outside`'s trial `rescue` saw five such answers. Only a later block counts now, and until then a node says that the outcome is unknown.
+
 ## The 1,000 retired numbers stay
 
 The plan was to delete them, and to write each later account with a suffix from the restart's hash. But a name is made from the bare number in 138 places in Java and 121 in TypeScript, among them the JSON API, the mirror's tables and offline receipts.

@@ -52,6 +52,8 @@ export const sorts = {
   debts: ofAccount(33, ClaimKey, Claim),
   offers: ofAccount(34, ClaimKey, Claim),
   settled: ofAccount(35, ClaimKey, Claim),
+  /** Its debts that have ended under version 4. Strangers can add to them, so read them by party. */
+  paid: ofAccount(38, ClaimKey, Claim),
   /** A treasury's bylaws. */
   constitution: { ...ofAccount(70, Nothing, Constitution), putOff: constitutionPutOff },
   /** Moderators and admins are among them. */
@@ -59,6 +61,8 @@ export const sorts = {
   /** With the admins. */
   moderators: byNumber(17, "spaces", choice(ROLES)),
   listings: byNumber(18, "spaces", Listing),
+  /** From version 4 on, the invitations that are not among its listings, since their guests' accounts show them. */
+  invited: byNumber(20, "spaces", Nothing),
   /** How many rolls and polls a space has had. They are numbered together. */
   pollCount: ofSpace(64, Nothing, KeyNumber),
   rolls: byNumber(65, "spaces", Roll),
@@ -78,7 +82,7 @@ export const ACCOUNTS_AT_RESTART = byNumber(98, "coops", KeyNumber);
 export const MORE_ROLES = ofAccount(1, Nothing, list(Membership));
 export const SHARED_REFERENCES = byNumber(80, "accounts", KeyNumber);
 export const RUNS = ofAccount(4, fixed(16), RunRecord);
-export const REQUESTS_SUMMARY = ofAccount(5, Nothing, record({ completeFrom: varint, count: varint }));
 export const REQUESTS = ofAccount(6, fixed(8), record({ made: varint, byRow: flag }));
+export const PAID_LINKS = ofAccount(39, record({ mark: fixed(8), made: KeyNumber }), Nothing);
 export const OWED_THROUGH = ofAccount(36, ClaimKey, KeyNumber);
 export const CLAIMED_THROUGH = ofAccount(37, ClaimKey, KeyNumber);

@@ -121,11 +121,15 @@ export class Verifier {
     return roster;
   }
 
-  /** As far as it knows. A network that was founded in a later version always had. */
-  hadLeftVersion1Before(time: bigint): boolean {
-    if (!this.#genesis || this.#genesis.roster.version > 1n) return this.#genesis !== undefined;
-    const last = this.#changes.findIndex((_, at) => this.roster(BigInt(at + 1)).version > 1n);
+  /** As far as it knows. A network that was founded in that version or a later one always had. */
+  hadReachedBefore(version: bigint, time: bigint): boolean {
+    if (!this.#genesis || this.#genesis.roster.version >= version) return this.#genesis !== undefined;
+    const last = this.#changes.findIndex((_, at) => this.roster(BigInt(at + 1)).version >= version);
     return last >= 0 && (this.#endOf(last) as Header).time < time;
+  }
+
+  hadLeftVersion1Before(time: bigint): boolean {
+    return this.hadReachedBefore(2n, time);
   }
 
   /** Of the newest epoch that it knows. */
@@ -164,7 +168,7 @@ export class Verifier {
   /** Whether no block after that one can give the action a position, since its expiry is past or a rescue has ended its history. */
   hasExpired({ expiry, history }: Pick<Action, "expiry" | "history">, { time, height }: Header): boolean {
     const end = this.endOfHistory(history);
-    return (expiry > 0n && time > expiry) || (end !== undefined && height >= end.height);
+    return (expiry > 0n && time > expiry) || (end !== undefined && height > end.height);
   }
 
   #beginningsOfHistories(): Header[] {

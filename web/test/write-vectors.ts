@@ -1,6 +1,7 @@
 /** Writes docs/vectors.json. Each result is stated here by hand, except for the ids of actions. */
 
 import { readFileSync, writeFileSync } from "node:fs";
+import { withdrawalOf } from "../src/access.ts";
 import { Action, actionId, bare, type Operation, VERDICTS } from "../src/actions.ts";
 import {
   Anchor,
@@ -11,6 +12,7 @@ import {
   genesisHeader,
   type Header,
 } from "../src/blocks.ts";
+import { paymentOf } from "../src/book.ts";
 import { markOf } from "../src/claims.ts";
 import { LineChain, LinePage, pageOf, walkPage } from "../src/lines.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
@@ -113,6 +115,7 @@ async function actions() {
     { kind: "recover", account: 9n, newKey: await provePossession(KEY, 9n) },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n },
     { kind: "collect", payer: 9n, name: "Rent", recipient: 7n, amount: 450n, month: 684n },
+    { kind: "vote", account: 3n, motion: withdrawalOf({ kind: "halt" }) },
     { kind: "depart", account: 9n, coop: 3n },
     { kind: "drawRoll", space: 2n, roll: 4n, accounts: [7n, 9n, 300n], isLast: true },
     {
@@ -124,6 +127,14 @@ async function actions() {
       closes: 1_800_000_000_000n,
     },
     { kind: "castBallot", space: 2n, poll: 5n, roll: 4n, choices: [0n, 2n] },
+    {
+      kind: "castBallot",
+      space: 2n,
+      poll: 5n,
+      roll: 4n,
+      choices: [1n],
+      replaces: Uint8Array.of(1, 2, 3, 4, 5, 6, 7, 8),
+    },
     { kind: "callElection", space: 2n, roll: 4n, slate: SLATE },
     { kind: "seatBoard", space: 2n, poll: 6n, slate: SLATE },
     { kind: "clearPoll", space: 2n, number: 5n },
@@ -170,6 +181,13 @@ async function actions() {
       body: envelope,
     },
     { kind: "shareReferences", account: 9n, body: envelope },
+    paymentOf(7n, { kind: "invoice", creditor: 9n, name: "No. 7", debtor: undefined, secret: 5n }, 20n, 30n),
+    paymentOf(3n, { kind: "refund", creditor: 9n, name: "No. 7" }, 0n, 5n),
+    paymentOf(7n, { kind: "month", creditor: 9n, name: "Rent", month: 685n }, 0n, 450n),
+    {
+      ...paymentOf(7n, { kind: "request", creditor: 9n, name: "", amount: 12n, made: 1_800_000_000n }, 0n, 12n),
+      searched: true,
+    },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
   const post = signed.find(({ operation }) => operation.kind === "post") as Action;
@@ -180,6 +198,9 @@ async function actions() {
       vector(
         action.operation.kind +
           ("month" in action.operation ? " for a month" : "") +
+          ("motion" in action.operation && "only" in action.operation.motion ? " to withdraw one" : "") +
+          ("debt" in action.operation ? ` of kind ${action.operation.debt.kind}` : "") +
+          ("replaces" in action.operation ? " in place of another" : "") +
           ("seal" in action.operation ? " with a seal" : ""),
         Action.encode(action),
         toHex(actionId(action)),
@@ -192,6 +213,7 @@ async function actions() {
     vector("an unknown operation", withOperation("7f02")),
     vector("a transfer of nothing", withOperation("01090000")),
     vector("a reference of 65 bytes", withOperation(`01090141${"78".repeat(65)}`)),
+    vector("a part of a request", withOperation("66070309000c01000b00")),
     vector("a flag of 2", withOperation("04014102")),
     vector("a name that is not UTF-8", withOperation("0403eda08001")),
     vector("a name of 101 bytes", withOperation(`0465${"41".repeat(101)}01`)),

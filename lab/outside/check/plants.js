@@ -1,14 +1,15 @@
 // The checker's own test: breaches that are planted, one at a time, in a true record. Each names the check that must find it.
-import { batchesOf, keyPair, motions, operations, signAction } from '../protocol/actions.js';
+import { batchesOf, debts, keyPair, motions, operations, signAction } from '../protocol/actions.js';
 import { checks } from './checks.js';
 import { History } from './history.js';
 import { openMonths } from './names.js';
 
 const [INSUFFICIENT_FUNDS, NOT_AN_ADMIN, APPROVALS_LACKING] = [4, 9, 19];
 const [ANOTHER_COOP, RUN_DIFFERS, ALREADY_PAID, OVER_CEILING] = [29, 32, 33, 120];
+const PAID_MEANWHILE = 108;
 const [NO_SUCH_CLAIM, CLAIM_EXISTS, BEYOND_CLAIM, TOO_MANY_CLAIMS, IN_DEBT, ACCOUNT_CLOSED] = [100, 101, 102, 103, 104, 105];
 const UNSEEN_NAME = 106;
-const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT] = [83, 84, 85, 86, 87, 88, 89, 90, 91];
+const [NO_SUCH_ROLL, NO_SUCH_POLL, NOT_ON_ROLL, ALREADY_VOTED, POLL_CLOSED, UNFIT_POLL, NO_BYLAWS, NOT_ELECTED, STILL_KEPT, BYLAWS_STAND] = [83, 84, 85, 86, 87, 88, 89, 90, 91, 95];
 const [NOT_IN_SPACE, NO_MANDATE, APPROVED, VERSION_DIFFERS, NOT_THE_OWNER, ALREADY_EXPIRED] = [8, 54, 70, 92, 93, 94];
 
 /** A true record that can be doctored. It never alters an entry, but puts another in its place. */
@@ -177,6 +178,7 @@ const plants = {
     'an invoice is both accepted and declined': (record) => record.overrule('changeClaim', NO_SUCH_CLAIM),
     'an invoice is made twice': (record) => record.overrule('changeClaim', CLAIM_EXISTS),
     'a claim is paid beyond its amount': (record) => record.overrule('payRequest', BEYOND_CLAIM),
+    'a part is paid from a stale dialog': (record) => record.overrule('payDebt', PAID_MEANWHILE),
     'a member is flooded with invoices': (record) => record.overrule('changeClaim', TOO_MANY_CLAIMS),
     'a payment is refused for a claim that it does not name': (record) => record.rewritePayment({ verdict: BEYOND_CLAIM }),
     'a member leaves a debt behind': (record) => record.overrule('depart', IN_DEBT),
@@ -188,6 +190,7 @@ const plants = {
     'a ballot counts for no poll': (record) => record.overrule('castBallot', NO_SUCH_POLL),
     'a stranger votes': (record) => record.overrule('castBallot', NOT_ON_ROLL),
     'a member votes twice': (record) => record.overrule('castBallot', ALREADY_VOTED),
+    'officers dissolve a treasury that has bylaws': (record) => record.overrule('vote', BYLAWS_STAND),
     'a ballot counts after the close': (record) => record.overrule('castBallot', POLL_CLOSED),
     'a quorum is more than the roll': (record) => record.overrule('openPoll', UNFIT_POLL),
     'an election has no bylaws': (record) => record.overrule('callElection', NO_BYLAWS),
@@ -216,6 +219,7 @@ const plants = {
   },
   'P3 what has a name is done once': {
     'a request is paid twice': (record) => record.act((payer) => ['Bill 1', 'bill1'].map((reference, made) => [payer, operations.payRequest(0, 1, reference, made)])),
+    'a link is paid twice': (record) => record.act((payer) => ['Eggs', 'eggs'].map((name) => [payer, operations.payDebt(payer, debts.request(0, name, 1, 1), 0, 1)])),
     'rent is paid by hand and collected': (record) => payRent(record, (byHand, collected) => [byHand, collected]),
     'rent is collected and paid by hand': (record) => payRent(record, (byHand, collected) => [collected, byHand]),
     'rent is set up again and taken twice': (record) =>

@@ -59,6 +59,10 @@ const mandate = (r) =>
   });
 
 export const DEEDS = ['bill', 'accept', 'decline', 'forgive', 'refund'];
+const debt = (r, kind = ['invoice', 'refund', 'month', 'request'][r.octet()]) => ({
+  kind, creditor: r.varint(), name: r.text(),
+  ...(kind === 'invoice' && { debtor: r.varint() - 1, secret: r.varint() }), ...(kind === 'month' && { month: r.varint() }), ...(kind === 'request' && { amount: r.varint(), made: r.varint() }),
+});
 const claimChange = (r) => ({ deed: DEEDS[r.octet()], party: r.varint() - 1, name: r.text(), slot: r.varint(), amount: r.varint(), dueDay: r.varint() });
 
 const bylaws = (r) => ({ space: r.varint(), roll: r.varint(), quorum: r.varint(), seconds: r.varint() });
@@ -67,9 +71,9 @@ const question = (r) => ({ text: r.text(), options: r.list(() => r.text()), most
 export const poll = (r) => ({
   convener: r.varint(), roll: r.varint(), voters: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint(),
   election: r.optional(() => ({ slate: slate(r), bylaws: bylaws(r), term: r.varint() })), ballots: r.varint(), votes: r.list(number), isClearing: r.flag(),
-  announced: r.isDone ? null : r.varint(),
+  ...(!r.isDone && { announced: r.varint(), turn: r.varint(), amendment: r.optional(() => ({ treasury: r.varint(), bylaws: r.optional(bylaws) })) }),
 });
-export const ballot = (r) => ({ choices: r.list(number), keyMark: r.hex(8) });
+export const ballot = (r) => ({ choices: r.list(number), mark: r.hex(8) });
 
 const fee = (r) => ({ recipient: r.varint(), amount: r.varint() });
 const content = (r) => ({ value: r.bytes().toString('hex'), expires: r.varint(), isShared: r.flag() });
@@ -91,6 +95,7 @@ const motion = (r) =>
     9: () => ({ kind: 'claim', change: claimChange(r) }),
     10: () => ({ kind: 'bylaws', bylaws: r.optional(bylaws) }),
     11: () => ({ kind: 'lapse', steward: r.varint() }),
+    12: () => ({ kind: 'payDebt', debt: debt(r), paid: r.varint(), amount: r.varint() }),
   });
 
 const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.hex() });
@@ -148,10 +153,12 @@ const operation = (r) =>
     82: () => ({ kind: 'post', purpose: r.octet(), turn: r.varint(), space: r.varint(), textBytes: r.varint(), bodyHash: postBodyHash(r) }),
     34: () => ({ kind: 'expel', space: r.varint(), member: r.varint(), bans: r.flag() }),
     100: () => ({ kind: 'changeClaim', account: r.varint(), change: claimChange(r) }),
+    102: () => ({ kind: 'payDebt', payer: r.varint(), debt: debt(r), paid: r.varint(), amount: r.varint(), isSearched: r.flag() }),
     101: () => ({ kind: 'depart', account: r.varint(), coop: r.varint() - 1 }),
     120: () => ({ kind: 'drawRoll', space: r.varint(), roll: r.optional(number), accounts: r.list(number), isLast: r.flag() }),
     121: () => ({ kind: 'openPoll', space: r.varint(), roll: r.varint(), question: question(r), quorum: r.varint(), closes: r.varint() }),
     122: () => ({ kind: 'castBallot', space: r.varint(), poll: r.varint(), roll: r.varint(), choices: r.list(number) }),
+    128: () => ({ kind: 'castBallot', space: r.varint(), poll: r.varint(), roll: r.varint(), choices: r.list(number), replaces: r.hex(8) }),
     123: () => ({ kind: 'callElection', space: r.varint(), roll: r.varint(), slate: slate(r) }),
     124: () => ({ kind: 'seatBoard', space: r.varint(), poll: r.varint(), slate: slate(r) }),
     125: () => ({ kind: 'clearPoll', space: r.varint(), number: r.varint() }),

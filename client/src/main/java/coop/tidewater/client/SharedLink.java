@@ -6,6 +6,8 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.HistoryId;
@@ -204,11 +206,23 @@ public sealed interface SharedLink {
             return ByteBuffer.wrap(network.bytes()).getInt();
         }
 
-        /** The ledger pays a request for an amount once. One that leaves the amount open may be paid any number of times. */
+        /**
+         * The ledger pays this once for each payee, amount and reference. To pay once for each link, pay its {@link #debt}. One that leaves
+         * the amount open may be paid any number of times.
+         */
         public Operation payment(long credits) {
             return amount == 0
                     ? new Operation.Transfer(account, credits, reference)
                     : new Operation.PayRequest(account, credits, reference, madeSecond);
+        }
+
+        /** Empty if it leaves the amount open. */
+        public Optional<Debt> debt() {
+            return amount == 0
+                    ? Optional.empty()
+                    : Optional.of(ClaimCode.in(madeSecond)
+                            .<Debt>map(code -> new Debt.Invoice(account, reference, code.debtor(), code.secret()))
+                            .orElseGet(() -> new Debt.Request(account, reference, amount, madeSecond)));
         }
 
         private static PaymentRequest decodeAfterARescue(Decoder in) {

@@ -1,10 +1,10 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.Due;
 import coop.tidewater.client.Fate;
-import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.statement.StatementLine;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Outbox} has no receipt to give. Whatever the reason, calling it again does nothing twice that would do harm twice. */
@@ -31,11 +31,8 @@ public final class OutboxException extends RuntimeException {
     /** Nothing was signed, since an equal vote was done after the caller looked, and its mandate is not in force. */
     public record VotedMeanwhile(Sent earlier) implements Reason {}
 
-    /** Nothing was signed, since it looks like this month's payment under that mandate, and would not count as that. */
-    public record LooksLikeRent(Mandate.Monthly rent) implements Reason {}
-
-    /** Nothing was signed, since that line may be this rent, paid by hand. {@link Intention#besideRent} says that it is not. */
-    public record LooksPaid(Operation.Collect rent, StatementLine line) implements Reason {}
+    /** Nothing was signed, since the payer owes the payee these, and the payment names none. Pay one, or say {@link Intention#besideRent}. */
+    public record LooksLikeRent(List<Due> offers) implements Reason {}
 
     /** No node gave a receipt, and the action may still be done. */
     public record Unanswered(Action action) implements Reason {}
@@ -70,9 +67,7 @@ public final class OutboxException extends RuntimeException {
             case NothingToRepeat(long position) -> "the folder has no equal action at position " + position;
             case VotedMeanwhile _ -> "an equal vote was done meanwhile";
             case LooksLikeRent _ ->
-                "it looks like a monthly payment: collect that, or say that this is beside the rent";
-            case LooksPaid(Operation.Collect _, StatementLine line) ->
-                "the payment at position " + line.position() + " may have been this rent";
+                "it may be for a debt to that payee: pay that by name, or say that this is beside it";
             case Unanswered _ -> "no node gave a receipt, and the action may still be done";
             case NumberUsed _ -> "its number is already used, and nothing shows whether by this action";
             case NeverApplied _ -> "it can no longer take a position";

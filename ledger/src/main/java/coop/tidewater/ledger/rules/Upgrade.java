@@ -1,6 +1,9 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.ledger.rules.payments.DebtsOfVersion3;
 import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.ledger.rules.spaces.Memberships;
+import coop.tidewater.protocol.state.Account;
 
 /**
  * Turns the state that frozen rules have left into one for these, before the actions of the first block after the upgrade. It changes
@@ -12,6 +15,13 @@ import coop.tidewater.ledger.rules.quotas.Meter;
 final class Upgrade {
     private Upgrade() {}
 
-    @SuppressWarnings("UnusedVariable")
-    static void run(Records records, Trees trees, Meter meter, long timeMillis) {}
+    static void run(Records records, Trees trees, Meter meter, BlockContext block) {
+        var debts = new DebtsOfVersion3(records, trees, meter, block);
+        var members = new Memberships(records, trees, meter);
+        for (long number = 0; number < records.accounts().count(); number++) {
+            Account account = records.accounts().peek(number);
+            debts.convert(number, account);
+            members.listOldInvitations(number, account.roles());
+        }
+    }
 }

@@ -2,6 +2,8 @@ package coop.tidewater.protocol.access;
 
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.wire.Decoder;
@@ -12,7 +14,7 @@ import java.util.OptionalLong;
 
 /** What an account's keys and trustees can vote for. */
 public sealed interface Motion {
-    Motion WITHDRAW = new Withdraw();
+    Motion WITHDRAW = new Withdraw(Optional.empty());
     Motion HALT = new Halt();
     Motion LAPSE = new Lapse(OptionalLong.empty());
 
@@ -23,6 +25,7 @@ public sealed interface Motion {
         return motion instanceof Grant
                 || motion instanceof Cancel
                 || motion instanceof Pay
+                || motion instanceof PayDebt
                 || motion instanceof OfClaim
                 || motion instanceof OfBylaws;
     }
@@ -36,6 +39,9 @@ public sealed interface Motion {
                 moved.recipient == asked.recipient
                         && moved.amount == asked.amount
                         && PaymentName.same(moved.reference, asked.reference);
+            case PayDebt moved
+            when other instanceof PayDebt asked ->
+                moved.debt.isSameAs(asked.debt) && moved.paid == asked.paid && moved.amount == asked.amount;
             case OfClaim(ClaimChange moved) when other instanceof OfClaim(ClaimChange asked) -> moved.hasTermsOf(asked);
             default -> false;
         };
@@ -61,15 +67,31 @@ public sealed interface Motion {
             case 9 -> new OfClaim(ClaimChange.decode(in));
             case 10 -> new OfBylaws(Bylaws.decodeIfAny(in));
             case 11 -> new Lapse(OptionalLong.of(in.varint()));
+            case 12 -> new PayDebt(Debt.decode(in), in.varint(), in.varint());
+            case 20 -> new Withdraw(Optional.of(Hash.decode(in)));
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
 
-    /** Takes the voter's votes back. */
-    record Withdraw() implements Motion {
+    /**
+     * Takes the voter's votes back.
+     *
+     * @param only the hash of the one motion whose vote goes, for an officer who backs several
+     */
+    record Withdraw(Optional<Hash> only) implements Motion {
+        public static Withdraw of(Motion motion) {
+            var out = new Encoder();
+            motion.encode(out);
+            return new Withdraw(Optional.of(Hash.of(out)));
+        }
+
+        public boolean takesBack(Motion motion) {
+            return only.isEmpty() || equals(of(motion));
+        }
+
         @Override
         public void encode(Encoder out) {
-            out.octet(0);
+            only.ifPresentOrElse(hash -> hash.encode(out.octet(20)), () -> out.octet(0));
         }
     }
 
@@ -129,6 +151,15 @@ public sealed interface Motion {
         @Override
         public void encode(Encoder out) {
             out.octet(8).varint(recipient).varint(amount).text(reference);
+        }
+    }
+
+    /** The same for so much of one debt, while just that much is paid of it. */
+    record PayDebt(Debt debt, long paid, long amount) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            debt.encode(out.octet(12));
+            out.varint(paid).varint(amount);
         }
     }
 

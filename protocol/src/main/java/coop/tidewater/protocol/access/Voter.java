@@ -54,6 +54,12 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
             return new Result(verdict, access);
         }
         int place = voter.getAsInt();
+        // Its motion may have been carried meanwhile, and the voter must not think it stopped.
+        if (motion instanceof Motion.Withdraw one
+                && one.only().isPresent()
+                && access.motionsOf(place).stream().noneMatch(one::takesBack)) {
+            return new Result(Verdict.UNFIT_CHANGE, access);
+        }
         Optional<PublicKey> laterKey = Optional.of(key)
                 .filter(_ -> access.isTrustee(place)
                         ? !access.trustee(place).key().equals(key)
@@ -115,7 +121,7 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
             case Motion.Grant(Mandate mandate) -> checkGrant(ward, access, mandate);
             case Motion.Cancel(String name) -> access.mandate(name).isPresent() ? Verdict.DONE : Verdict.NO_MANDATE;
             case Motion.Revoke(PublicKey revoked) -> fitIf(access.canDoWithout(revoked));
-            case Motion.Pay _, Motion.OfClaim _, Motion.OfBylaws _ ->
+            case Motion.Pay _, Motion.PayDebt _, Motion.OfClaim _, Motion.OfBylaws _ ->
                 access.board().areOfficers() ? Verdict.DONE : Verdict.NO_VOTE;
             case Motion.Lapse _ -> Verdict.UNFIT_CHANGE;
             case Motion.KeepOnly _, Motion.Halt _, Motion.Withdraw _ -> Verdict.DONE;

@@ -83,17 +83,18 @@ public enum Verdict {
     NO_SUCH_ROLL(83, "there is no such roll that is fixed; or, to add to, none of the signer's that is not"),
     NO_SUCH_POLL(84, "there is no such poll"),
     NOT_ON_ROLL(85, "the account is not on the roll, or has become a treasury"),
-    ALREADY_VOTED(86, "the account has cast its ballot already"),
+    ALREADY_VOTED(86, "the account has cast its ballot already, and this one does not name that to replace it"),
     POLL_CLOSED(87, "the poll is closed"),
     UNFIT_POLL(
             88,
             "the quorum is more than the roll, the closing time is past or too far off, or the choices do not fit the question"),
     NO_BYLAWS(89, "no bylaws of that treasury let that roll elect its officers"),
-    NOT_ELECTED(90, "the election is open, lost or over 14 days old, or a board has been seated since it was called"),
+    NOT_ELECTED(90, "the election is open, lost or over 14 days old, or it or a later one has been seated"),
     STILL_KEPT(91, "only its maker can clear it: a roll once nothing uses it, and a poll 400 days after it has closed"),
     VERSION_DIFFERS(92, "a record has another version than the one that was expected"),
     NOT_THE_OWNER(93, "only its owner may replace a record, and only they or a moderator delete it"),
     ALREADY_EXPIRED(94, "the time at which a record was to expire has passed"),
+    BYLAWS_STAND(95, "the members elect its officers, so it stays a treasury until those bylaws are abolished"),
     NO_SUCH_CLAIM(100, "there is no such open claim"),
     CLAIM_EXISTS(101, "there is a claim of that name between the two already"),
     BEYOND_CLAIM(102, "that is more than is left of the claim"),
@@ -104,7 +105,9 @@ public enum Verdict {
             106,
             "the sealed reference may name a rent or an invoice that the payer's device could not see; pay with the reference unsealed"),
     /** Since version 3. */
-    CANNOT_TELL(107, "the ledger cannot tell whether that is paid already; see the statement");
+    CANNOT_TELL(107, "the ledger cannot tell whether that is paid already; see the statement"),
+    /** Since version 4. Its outcome says how much is paid. */
+    PAID_MEANWHILE(108, "more or less is paid of that debt than the payment says; look at it again");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -92,6 +92,16 @@ public final class Lineage {
         return committees.getLast();
     }
 
+    /** The second after the last block under an older version than that one, or else after the founding. */
+    public long firstSecondOf(int version) {
+        return changes.stream()
+                .map(change -> change.lastBlock().header())
+                .filter(last -> committees.get((int) last.epoch()).roster().version() < version)
+                .mapToLong(last -> last.timeMillis() / 1000 + 1)
+                .max()
+                .orElse(genesis.timeMillis() / 1000 + 1);
+    }
+
     /** Of the newest epoch. */
     public EpochId id() {
         return newest().id();
@@ -187,16 +197,16 @@ public final class Lineage {
         return newest().branch();
     }
 
-    /** As they stand for the actions that follow that block, as far as this lineage has come. */
-    public Histories historiesAfter(BlockHeader block) {
-        return committee(block.nextEpoch()).orElseGet(this::newest).histories();
+    /** As that block shows them. A restart does not count for itself, since whoever is shown it need not know the epoch after it yet. */
+    public Histories historiesAt(BlockHeader block) {
+        return committee(block.epoch()).orElseGet(this::newest).histories();
     }
 
     /** The restart that ended that history, if one of this lineage's did. */
     public Optional<BlockHeader> endOf(HistoryId history) {
         return changes.stream()
                 .map(change -> change.lastBlock().header())
-                .filter(end -> historiesAfter(end).hasEnded(history))
+                .filter(end -> committee(end.nextEpoch()).orElseThrow().histories().hasEnded(history))
                 .findFirst();
     }
 

@@ -4,6 +4,7 @@ import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.BallotPaper;
@@ -52,17 +53,17 @@ public final class Sorts {
             Owner.Kind.ACCOUNT,
             new Format<>(RunRecord.Key::decode, RunRecord.Key::encode),
             new Format<>(RunRecord::decode, RunRecord::encode));
-    /** One entry, about those of the next sort. */
+    /** One entry, about those of the next sort that were made before version 4. */
     public static final Sort<Boolean, PaidRequests> REQUESTS_SUMMARY =
             new Sort<>(5, Owner.Kind.ACCOUNT, Format.NOTHING, new Format<>(PaidRequests::decode, PaidRequests::encode));
-    /** Those that it has paid, by {@linkplain PaidRequests#markOf mark}. */
+    /** The terms of the rows, and of the requests without a date, that it has paid, by {@linkplain PaidRequests#markOf mark}. */
     public static final Sort<Long, PaidRequests.Entry> REQUESTS = new Sort<>(
             6,
             Owner.Kind.ACCOUNT,
             new Format<>(Decoder::fixed64, (mark, out) -> out.fixed64(mark)),
             new Format<>(PaidRequests.Entry::decode, PaidRequests.Entry::encode));
 
-    /** Once it has had no room for a mark. The key says whether they are those of rows. */
+    /** If it had no room for a mark under version 3. The key says whether they are those of rows. */
     public static final Sort<Boolean, DroppedRequests> DROPPED_REQUESTS = new Sort<>(
             7,
             Owner.Kind.ACCOUNT,
@@ -93,7 +94,15 @@ public final class Sorts {
     /** Its invoices, and the refunds to it, that have ended. They stop a repeat. */
     public static final Sort<ClaimKey, Claim> SETTLED = ofClaims(35);
 
-    /** By landlord and name, the last month of a rent that has bounced, or was over when it was held, if its claim had no room. */
+    /** Its debts that have ended under version 4: invoices and refunds for ever, and months for 400 days. Strangers can add to them. */
+    public static final Sort<ClaimKey, Claim> PAID = ofClaims(38);
+    /** The dated requests that it has paid, until they lapse. */
+    public static final Sort<PaidLink, Boolean> PAID_LINKS =
+            new Sort<>(39, Owner.Kind.ACCOUNT, new Format<>(PaidLink::decode, PaidLink::encode), Format.NOTHING);
+    /** By customer, its invoices of which version 2 may have forgotten a refund. */
+    public static final Sort<ClaimKey, Boolean> DOUBTFUL_REFUNDS =
+            new Sort<>(40, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NOTHING);
+    /** By landlord and name, the last month of a rent that has bounced, or was owed when it was held, if its claim had no room. */
     public static final Sort<ClaimKey, Long> OWED_THROUGH = ofMonths(36);
 
     /** The same in the landlord's tree, by tenant and name. */
@@ -106,9 +115,20 @@ public final class Sorts {
     /** Its bans, and the invitations that their guests' accounts do not show. */
     public static final Sort<Long, Listing> LISTINGS = byNumber(18, Owner.Kind.SPACE, Listing::decode, Listing::encode);
 
+    /** The other invitations: those that are a role in the guest's account, which the space's moderators may not read. */
+    public static final Sort<Long, Boolean> INVITED = new Sort<>(20, Owner.Kind.SPACE, Format.NUMBER, Format.NOTHING);
+
     /** One entry in a space by invitation. Without it, the tree's hash would confirm a guess at the members. */
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
+
+    /**
+     * One entry each, in a space by invitation that has rolls. Each is too long to share a page, and between them lie only the sorts of polls.
+     * So those can be proved to a voter who is not in the space.
+     */
+    public static final Sort<Boolean, Fence> BEFORE_POLLS = fence(63);
+
+    public static final Sort<Boolean, Fence> AFTER_POLLS = fence(71);
 
     /** One entry: how many rolls and polls the space has had. No number is given twice. */
     public static final Sort<Boolean, Long> POLL_COUNT =
@@ -154,6 +174,9 @@ public final class Sorts {
             DEBTS,
             OFFERS,
             SETTLED,
+            PAID,
+            PAID_LINKS,
+            DOUBTFUL_REFUNDS,
             OWED_THROUGH,
             CLAIMED_THROUGH,
             WARDS,
@@ -167,7 +190,10 @@ public final class Sorts {
             MEMBERS,
             MODERATORS,
             LISTINGS,
+            INVITED,
             SALT,
+            BEFORE_POLLS,
+            AFTER_POLLS,
             POLL_COUNT,
             ROLLS,
             POLLS,
@@ -204,6 +230,16 @@ public final class Sorts {
 
     private static Sort<ClaimKey, Long> ofMonths(int tag) {
         return new Sort<>(tag, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
+    }
+
+    public static boolean isOfPolls(Sort<?, ?> sort) {
+        return sort.ownerKind() == Owner.Kind.SPACE
+                && sort.tag() > BEFORE_POLLS.tag()
+                && sort.tag() < AFTER_POLLS.tag();
+    }
+
+    private static Sort<Boolean, Fence> fence(int tag) {
+        return new Sort<>(tag, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Fence::decode, Fence::encode));
     }
 
     private static <V> Sort<PollKey, V> ofPolls(int tag, Format<V> values) {

@@ -9,6 +9,7 @@ import coop.tidewater.ledger.rules.payments.EndedRents;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -37,13 +38,15 @@ public final class AccessRules {
     private final Meter meter;
     private final Electorate electorate;
     private final Wards wards;
+    private final ClaimBook claims;
     private final EndedRents endedRents;
     private int settled;
 
     public AccessRules(
             Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
-        this.endedRents = new EndedRents(trees, claims, electorate.timeMillis());
-        this.lists = new AccessLists(trees);
+        this.endedRents = new EndedRents(claims, electorate.timeMillis());
+        this.lists = new AccessLists(trees, claims);
+        this.claims = claims;
         this.records = records;
         this.trees = trees;
         this.meter = meter;
@@ -132,25 +135,61 @@ public final class AccessRules {
         if (motion instanceof Motion.Grant(Mandate.Monthly rent) && (isClosed(rent.recipient()) || isClosed(ward))) {
             return Verdict.ACCOUNT_CLOSED;
         }
-        return change(signer, ward, voter -> withoutBackdating(ward, voter.vote(ward, motion)));
+        return change(
+                signer,
+                ward,
+                voter -> withoutEscape(
+                        ward,
+                        motion,
+                        withoutSettledMonths(ward, motion, withoutBackdating(ward, voter.vote(ward, motion)))));
+    }
+
+    /** Officers cannot be rid of their voters by ceasing to be a treasury. */
+    private Voter.Result withoutEscape(long ward, Motion motion, Voter.Result result) {
+        boolean escapes = result.verdict() == Verdict.DONE
+                && motion instanceof Motion.Appoint(Board board)
+                && !board.areOfficers()
+                && electorate.accessOf(ward).board().areOfficers()
+                && trees.of(Sorts.CONSTITUTION, ward)
+                        .get(true)
+                        .flatMap(Constitution::bylaws)
+                        .isPresent();
+        return escapes ? new Voter.Result(Verdict.BYLAWS_STAND, result.access()) : result;
     }
 
     private boolean isClosed(long account) {
         return records.accounts().get(account).filter(Account::isClosed).isPresent();
     }
 
-    /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
     private Voter.Result withoutBackdating(long ward, Voter.Result result) {
         Access before = electorate.accessOf(ward);
         return new Voter.Result(
                 result.verdict(),
                 result.access()
-                        .withMonthlies(rent -> before.mandates().contains(rent)
-                                ? rent
-                                : rent.notBefore(before.monthlies()
-                                        .filter(old -> old.isFor(rent.name(), rent.recipient(), rent.amount()))
-                                        .mapToLong(Mandate.Monthly::nextMonth)
-                                        .reduce(Months.earliestAt(electorate.timeMillis()), Math::min))));
+                        .withMonthlies(rent -> before.mandates().contains(rent) ? rent : asGranted(rent, before)));
+    }
+
+    /** A new rent owes nothing for months that are over. One that was held goes on from where it stood. */
+    private Mandate.Monthly asGranted(Mandate.Monthly rent, Access before) {
+        return rent.notBefore(before.monthlies()
+                .filter(old -> old.isFor(rent.name(), rent.recipient(), rent.amount()))
+                .mapToLong(Mandate.Monthly::nextMonth)
+                .reduce(Months.earliestAt(electorate.timeMillis()), Math::min));
+    }
+
+    /** A rent that would owe a settled month again is refused. */
+    private Voter.Result withoutSettledMonths(long ward, Motion motion, Voter.Result result) {
+        return result.verdict() == Verdict.DONE
+                        && motion instanceof Motion.Grant(Mandate.Monthly rent)
+                        && hasASettledMonth(ward, rent)
+                ? new Voter.Result(Verdict.NOT_DUE, result.access())
+                : result;
+    }
+
+    private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
+        long firstMonth = asGranted(rent, electorate.accessOf(payer)).nextMonth();
+        return claims.firstSettled(payer, rent.recipient(), rent.name(), firstMonth)
+                .isPresent();
     }
 
     /** An officer's vote for what its caller is to do. It is <em>done</em> only if that makes the quorum. */
@@ -194,10 +233,7 @@ public final class AccessRules {
     /** Every change that an action makes to an access comes here. It is refused only if it would grow, and there is no room. */
     public Verdict store(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
-        long moreBytes = growthOf(number, account, access)
-                + account.extended()
-                        .map(stored -> endedRents.bytesToReplace(number, stored, access))
-                        .orElse(0L);
+        long moreBytes = growthOf(number, account, access) + endedRents.leastBytes(number, account, access);
         return moreBytes > 0 && !meter.limitsOf(account).allow(moreBytes)
                 ? Verdict.OVER_BUDGET
                 : storePrepaid(number, access);
@@ -215,7 +251,7 @@ public final class AccessRules {
     }
 
     /** The same for one whose room is seen to, and which is never refused. */
-    Verdict storePrepaid(long number, Access access) {
+    public Verdict storePrepaid(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
         long moreBytes = growthOf(number, account, access);
         Account changed = account.withAccess(access);
@@ -226,7 +262,9 @@ public final class AccessRules {
         records.accounts().set(number, changed);
         lists.update(number, account.extended(), changed);
         meter.hold(number, moreBytes);
-        account.extended().ifPresent(stored -> endedRents.accrue(number, stored, access));
+        if (account.extended().isPresent()) {
+            endedRents.accrue(number, account, access);
+        }
         if (!account.wards().isEmpty()) {
             wards.recount(number, account.accessAt(electorate.timeMillis()));
         }
