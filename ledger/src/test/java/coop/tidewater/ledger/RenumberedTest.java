@@ -117,8 +117,8 @@ class RenumberedTest {
         var old = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
         ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
         var restart = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
- town.order(ledger);
- var present = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
+        town.order(ledger);
+        var present = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
         var payment = new Operation.Transfer(2, 20);
         Action before = Action.sign(town.genesis.hash(), 1, Town.keyOf(1), 0, payment);
         Action after =
@@ -128,8 +128,10 @@ class RenumberedTest {
                 .as("a later block may have applied it")
                 .isEqualTo(Standing.OPEN);
         assertThat(old.standingOf(after, ledger.lineage())).isEqualTo(Standing.OTHER_HISTORY);
-        assertThat(restart.standingOf(before, ledger.lineage())).as("a client that is shown it has not been sent the next epoch").isEqualTo(Standing.OPEN);
-assertThat(present.standingOf(before, ledger.lineage())).isEqualTo(Standing.EXPIRED);
+        assertThat(restart.standingOf(before, ledger.lineage()))
+                .as("a client that is shown it has not been sent the next epoch")
+                .isEqualTo(Standing.OPEN);
+        assertThat(present.standingOf(before, ledger.lineage())).isEqualTo(Standing.EXPIRED);
         assertThat(present.standingOf(after, ledger.lineage())).isEqualTo(Standing.OPEN);
     }
 

@@ -206,7 +206,8 @@ public final class Lineage {
     public Optional<BlockHeader> endOf(HistoryId history) {
         return changes.stream()
                 .map(change -> change.lastBlock().header())
-                .filter(end -> committee(end.nextEpoch()).orElseThrow().histories().hasEnded(history))
+                .filter(end ->
+                        committee(end.nextEpoch()).orElseThrow().histories().hasEnded(history))
                 .findFirst();
     }
 
