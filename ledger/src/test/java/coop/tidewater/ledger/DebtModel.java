@@ -356,7 +356,7 @@ final class DebtModel {
         var terms = new Request(tab, row.amount());
         ModelAnswer answer = payByName(tab, row.amount(), isBare);
         if (!isBare && isOrdinary(tab) && (paidRequests.containsKey(terms) || hasPaidALink(terms))) {
-            answer = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer));
+            answer = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer) || hasRefundInDoubt(tab));
         }
         answer = answer.or(Verdict.CANNOT_TELL, isInVersion4() && !isBare && mayHaveForgotten(payer));
         return isBare
