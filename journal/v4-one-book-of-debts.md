@@ -76,6 +76,11 @@ The rules did not get shorter. Operations 35 and 60 keep their meaning beside 10
 - **Every ended invoice must be on a sealed transfer's list.** After 64 from one supplier, no reference to them could ever be sealed. An old
   one now counts only for its own amount.
 - **A refund that version 2 deleted matters only to the next refund.** The model found a row that paid it again by name.
+- **The upgrade owes nobody anything.** A recovery that had held a rent under version 3, unwritten, left its running month owed once version 4
+  wrote it down (seed 9002548). Such a motion now goes by the older rule.
+- **Without room, any month that is over can lose its record.** A held rent then looked new, and its running month went (seed 9009730). The newest record stays.
+- **Any request with a date can lapse.** The outside checker signs some with the time 1, as a program may, and they were refused as too old. One from
+  before the founding is now known by its terms.
 
 ## What is left
 

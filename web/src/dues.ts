@@ -252,10 +252,12 @@ export class Dues {
       for (const stored of monthliesOf(value, due - 1n)) {
         const later = present.find(({ name }) => name === stored.name);
         if (later && !later.held) continue;
+        // Since version 4 the running month stays owed, unless it may be a held rent's first.
+        const keepsIt = this.client.verifier.hadReachedBefore(4n, due) && (!later || stored.nextMonth < firstOpen);
         all.set(stored.name, {
           terms: later ?? stored,
           hasEnded: !later,
-          owedThrough: stored.held ? undefined : firstOpen - 1n,
+          owedThrough: stored.held ? undefined : firstOpen - (keepsIt ? 0n : 1n),
         });
       }
     }

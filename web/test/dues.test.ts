@@ -15,7 +15,12 @@ const [MARCH, MAY] = [70n * 86_400_000n, 130n * 86_400_000n];
 const key = new Uint8Array(32).fill(1);
 const rent = { kind: "monthly", key, name: "Rent", recipient: LANDLORD, amount: 50n, nextMonth: 0n } as const;
 const plain = { otherKeys: [], board: NO_BOARD, votes: [], mandates: [rent] };
-const client = { verifier: { version: 3n, hadLeftVersion1Before: () => true } } as unknown as Client;
+const verifier = {
+  version: 3n,
+  hadLeftVersion1Before: () => true,
+  hadReachedBefore: (version: bigint): boolean => verifier.version >= version,
+};
+const client = { verifier } as unknown as Client;
 
 test.mock.method(queries, "entries", (sort: unknown) => ({ sort }));
 
@@ -63,6 +68,9 @@ test("a tenant lists her arrears though the motion that stopped the rent is not 
   ];
   for (const motion of motions) {
     const stored = { ...plain, votes: [{ voter: 0n, motion }], pending: { vote: 0n, due: MARCH } };
+    verifier.version = 4n;
+    assert.deepEqual(await owedMonths(TENANT, stored), [0n, 1n, 2n]);
+    verifier.version = 3n;
     assert.deepEqual(await owedMonths(TENANT, stored), [0n, 1n]);
   }
 });

@@ -249,10 +249,15 @@ public final class Dues {
             }
         };
         long timeMillis = own.block().timeMillis();
-        long datedFrom = verifier.lineage()
+        return own.value()
+                .map(found ->
+                        new Book(ownTree, account, found.accessAt(timeMillis), timeMillis, firstSecondOfVersion4()));
+    }
+
+    private long firstSecondOfVersion4() {
+        return verifier.lineage()
                 .map(known -> known.firstSecondOf(Version.FOURTH))
                 .orElse(0L);
-        return own.value().map(found -> new Book(ownTree, account, found.accessAt(timeMillis), timeMillis, datedFrom));
     }
 
     /** The monthly payments to the account, by payer. */
@@ -302,13 +307,15 @@ public final class Dues {
                     .filter(rent ->
                             isMeant(rent.recipient()) && !present.mandates().contains(rent))
                     .forEach(rent -> {
+                        boolean hasEnded = present.mandate(rent.name()).isEmpty();
                         long last = rent.held()
                                 ? -1
-                                : Months.earliestAt(
-                                                stored.pending().orElseThrow().dueMillis())
-                                        - 1;
+                                : lastOwed(
+                                        rent,
+                                        hasEnded,
+                                        stored.pending().orElseThrow().dueMillis());
                         List<Rent> between = rents.computeIfAbsent(rent.recipient(), _ -> new ArrayList<>());
-                        if (present.mandate(rent.name()).isEmpty()) {
+                        if (hasEnded) {
                             between.add(new Rent(
                                     new Tenancy(rent.name(), rent.amount(), rent.nextMonth(), false, false),
                                     true,
@@ -320,6 +327,13 @@ public final class Dues {
                     });
         });
         return withNotes(Sorts.OWED_THROUGH, rents);
+    }
+
+    /** Since version 4 the running month stays owed. If that may be a held rent's first, it is listed as held until the ledger has said. */
+    private long lastOwed(Mandate.Monthly rent, boolean hasEnded, long stoppedMillis) {
+        long month = Months.earliestAt(stoppedMillis);
+        boolean isInVersion4 = version() >= Version.FOURTH && stoppedMillis / 1000 >= firstSecondOfVersion4();
+        return isInVersion4 && (hasEnded || rent.nextMonth() < month) ? month : month - 1;
     }
 
     private static Map<Long, List<Rent>> asRents(Map<Long, List<Tenancy>> tenancies) {

@@ -72,7 +72,7 @@ class DuesTest {
                     .withDelay(Optional.of(new Access.Pending(0, MARCH_MILLIS)), Optional.empty());
 
             assertThat(owedMonths(dues(TENANT, accountWith(stored), Map.of()).owedBy()))
-                    .containsExactly(0L, 1L);
+                    .containsExactly(0L, 1L, 2L);
         }
     }
 

@@ -42,20 +42,26 @@ class DebtModelTest {
 
     @Test
     void alsoAfterAnUpgradeFromEachOlderVersion() {
-        seeds().forEach(seed -> agreesIn(seed, () -> {
-            int founding = seed % 2 == 0 ? Version.THIRD : seed % 4 == 1 ? Version.SECOND : Version.FIRST;
-            DebtLife life = founding == Version.THIRD
-                    ? new DebtLife(seed, founding, _ -> {})
-                    : calmLife(seed, founding, founding == Version.FIRST ? (int) (seed % 5) * 5 : STEPS / 3, Set.of());
-            if (founding == Version.THIRD || seed % 3 == 0) {
-                if (founding != Version.THIRD) {
-                    life.upgrade(Version.THIRD);
-                }
-                IntStream.range(0, STEPS / 2).forEach(_ -> life.step());
-            }
-            life.upgrade(Version.FOURTH);
-            return life;
-        }));
+        // In the last two a rent is held: unwritten under version 3, and just after settled months had to make room.
+        LongStream.concat(seeds(), LongStream.of(9_002_548, 9_009_730))
+                .forEach(seed -> agreesIn(seed, () -> {
+                    int founding = seed % 2 == 0 ? Version.THIRD : seed % 4 == 1 ? Version.SECOND : Version.FIRST;
+                    DebtLife life = founding == Version.THIRD
+                            ? new DebtLife(seed, founding, _ -> {})
+                            : calmLife(
+                                    seed,
+                                    founding,
+                                    founding == Version.FIRST ? (int) (seed % 5) * 5 : STEPS / 3,
+                                    Set.of());
+                    if (founding == Version.THIRD || seed % 3 == 0) {
+                        if (founding != Version.THIRD) {
+                            life.upgrade(Version.THIRD);
+                        }
+                        IntStream.range(0, STEPS / 2).forEach(_ -> life.step());
+                    }
+                    life.upgrade(Version.FOURTH);
+                    return life;
+                }));
     }
 
     @Test

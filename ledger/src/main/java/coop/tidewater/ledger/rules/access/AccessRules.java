@@ -4,6 +4,7 @@ import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.EndedRents;
 import coop.tidewater.ledger.rules.quotas.Meter;
@@ -43,8 +44,14 @@ public final class AccessRules {
     private int settled;
 
     public AccessRules(
-            Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, ClaimBook claims) {
-        this.endedRents = new EndedRents(claims, electorate.timeMillis());
+            Records records,
+            Trees trees,
+            Meter meter,
+            Electorate electorate,
+            Wards wards,
+            ClaimBook claims,
+            VersionEnds ends) {
+        this.endedRents = new EndedRents(claims, ends, electorate.timeMillis());
         this.lists = new AccessLists(trees, claims);
         this.claims = claims;
         this.records = records;

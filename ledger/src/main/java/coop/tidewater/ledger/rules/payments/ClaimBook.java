@@ -272,12 +272,18 @@ public final class ClaimBook {
         meter.hold(key.slot() == ClaimKey.INVOICE ? creditor : key.party(), (isThere ? 1 : -1) * Prices.of(claim));
     }
 
-    /** No mandate can owe a month that was over before it was granted, so such a month is not paid again without its record. */
+    /**
+     * No mandate can owe a month that was over before it was granted, so such a month is not paid again without its record. The newest
+     * stays, since it shows that the rent has begun.
+     */
     private void dropLapsedMonths(long creditor, ClaimKey key) {
         ClaimKey first = key.withParty(creditor).withSlot(ClaimKey.slotOf(0));
         long thisMonth = Months.earliestAt(timeMillis);
         boolean isFull = !hasRoom(key.party(), 1);
-        trees.of(Sorts.PAID, key.party()).from(first, SWEPT, first::hasNameOf).entries().stream()
+        List<Map.Entry<ClaimKey, Claim>> oldest = trees.of(Sorts.PAID, key.party())
+                .from(first, SWEPT + 1, first::hasNameOf)
+                .entries();
+        oldest.subList(0, oldest.size() - 1).stream()
                 .filter(old -> old.getKey().month() < thisMonth
                         && (isFull || old.getValue().hasLapsedAt(timeMillis)))
                 .forEach(old -> list(creditor, old.getKey().withParty(key.party()), old.getValue(), false));

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -11,7 +12,7 @@ import coop.tidewater.protocol.state.Account;
  * A rent that ends or is held leaves a claim for each unpaid month that had begun everywhere by then. Without room for them, one that ends
  * adds up the months that are over, and one that is held only notes its last month. Its mandate's room covers either.
  */
-public record EndedRents(ClaimBook claims, long timeMillis) {
+public record EndedRents(ClaimBook claims, VersionEnds ends, long timeMillis) {
     /** One for the months that are over, and one for each that can be open. */
     private static final int MOST_CLAIMS_WITHOUT_ROOM = 3;
 
@@ -65,8 +66,12 @@ public record EndedRents(ClaimBook claims, long timeMillis) {
         Access stored = before.extended().orElseThrow();
         Access present = stored.at(timeMillis);
         boolean stopsNow = goesOn(rent, present);
-        long month = Months.earliestAt(
-                stopsNow ? timeMillis : stored.pending().orElseThrow().dueMillis());
+        long stopMillis = stopsNow ? timeMillis : stored.pending().orElseThrow().dueMillis();
+        long month = Months.earliestAt(stopMillis);
+        // An older version may not have written down a motion whose time had come.
+        if (!stopsNow && stopMillis <= ends.lastMillis()) {
+            return month - 1;
+        }
         boolean isNew = rent.nextMonth() == month
                 && goesOn(rent.onHold(), stopsNow ? changed : present)
                 && claims.tenancies(payer, before, rent.recipient()).stream()
