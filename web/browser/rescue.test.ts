@@ -3,7 +3,17 @@ import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
 import { FolderStore } from "../src/folder-store.ts";
-import { type Operation, Outbox, PaymentRun, payRun, queries } from "../src/index.ts";
+import {
+  formatLink,
+  type LinkOf,
+  namesItsMaker,
+  type Operation,
+  Outbox,
+  PaymentRun,
+  parseLink,
+  payRun,
+  queries,
+} from "../src/index.ts";
 import { type Network, test } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 
@@ -102,7 +112,7 @@ test("an open page and a closed one both say which payments a rescue has undone,
   await expect(alice.page.getByText("rescue")).toBeHidden();
 });
 
-test("an outbox sends a lost action again only if all that it names is older than the rescue", async ({ network }) => {
+test("what was signed or linked before a rescue names nothing that was made after it", async ({ network }) => {
   test.slow();
   const backup = join(network.folder, "backup");
   await network.settle();
@@ -136,24 +146,34 @@ test("an outbox sends a lost action again only if all that it names is older tha
     reference: undefined,
   });
 
+  const linkTo = (account: bigint, history?: Uint8Array) =>
+    ({ kind: "pay", networkTag: toErin.networkTag, account, amount: 0n, history }) as const;
+  const lostLink = formatLink("", linkTo(newcomer + 1000n));
+
   await network.skipDays(0, () => rescueFrom(backup, network));
+
   expect(await make("erin")).toBe(newcomer + 1000n);
   const bob = network.member("bob");
   await bob.client.readAs(bob.account, bob.key).read(queries.governance());
   const errands = await new Outbox(bob, store).resumeGivenUp();
 
-  expect(errands.map(({ fate }) => fate.kind)).toEqual(["withheld", "withheld", "withheld", "receipted"]);
+  expect(errands.map(({ fate }) => fate.kind)).toEqual(["expired", "expired", "expired", "expired"]);
   // Whoever has their bytes can send them all the same.
-  const verdicts = [];
-  for (const action of [toErin, ...errands.slice(0, 3).map((errand) => errand.action)]) {
-    verdicts.push((await bob.client.submit(action)).inclusion.outcome.verdict);
+  for (const action of [toErin, ...errands.map((errand) => errand.action)]) {
+    await expect(bob.client.submit(action)).rejects.toMatchObject({ how: "expired" });
   }
-  expect(verdicts).toEqual(["no such account", "account closed", "no such post", "no such poll"]);
+  const erins = parseLink(
+    (await network.commons("link", "request", "erin")).split("\n").find((line) => line.includes("#go/")) ?? "",
+  );
+  expect(erins).toMatchObject({ history: bob.client.verifier.history });
+  const links = [linkTo(newcomer + 1000n), linkTo(2n), erins as LinkOf<"pay">];
+  expect(await Promise.all(links.map((link) => namesItsMaker(bob.client, link)))).toEqual([false, true, true]);
+  await expect(network.commons("link", "pay", lostLink, "3", "--as", "alice")).rejects.toThrow("Ask for a new one");
   expect(await network.commons("balance", "erin")).toContain("has 0 credits");
   expect(await network.commons("space", "read", "0")).toContain("Welcome, erin");
 
   bob.reserve(toErin);
   await bob.act(toErin.operation);
-  await network.commons("pay", "erin", "1", "--as", "alice");
+  await network.commons("link", "pay", formatLink("", erins), "1", "--as", "alice");
   expect(await network.commons("balance", "erin")).toContain("has 10 credits");
 });

@@ -166,8 +166,10 @@ const operation = (r) =>
     127: () => ({ kind: 'writeRecords', space: r.varint(), writes: r.list(recordWrite), fee: r.optional(fee), turn: r.optional(number) }),
   });
 
+const format = (version, r) => ({ version, networkTag: r.hex(4), history: version === 4 ? r.hex(8) : undefined });
+
 export const action = (r) => ({
-  version: r.octet(), networkTag: r.hex(4), signer: r.varint(), key: r.hex(), number: r.varint(), expiry: r.varint(),
+  ...format(r.octet(), r), signer: r.varint(), key: r.hex(), number: r.varint(), expiry: r.varint(),
   operation: operation(r), signature: r.take(64),
 });
 
@@ -273,7 +275,7 @@ const treeRoot = (r) => ({ page: r.varint(), hash: r.hex(), numbers: r.varint(),
 function space(r) {
   const [name, flags] = [r.text(), r.varint()];
   return { name, open: (flags & 1) > 0, members: r.varint(), admins: r.varint(), posts: r.varint(), newestPostPlusOne: r.varint(), oldListings: r.list(listing), tree: flags & 2 ? treeRoot(r) : null,
-    ...(flags & 4 && { secrecy: { showsPast: r.flag(), turn: r.varint(), keyEpochPlusOne: r.varint(), newestNotePlusOne: r.varint() } }) };
+    ...(flags & 4 && { secrecy: { showsPast: r.flag(), turn: r.varint(), keyEpochPlusOne: r.varint(), newestNotePlusOne: r.varint() } }), ...(flags & 8 && { newestAction: r.varint() }) };
 }
 
 export const run = (r) => ({ payer: r.varint(), name: r.text(), rowCount: r.varint(), root: r.hex(), unpaid: setBits(r.bytes()), skipping: setBits(r.bytes()) });

@@ -12,7 +12,7 @@ interface Report {
 }
 
 /** The only place that says "Saved", and it needs a verified receipt to say it. */
-function report({ action, fate }: Errand, voted: Access | undefined): Report {
+function report({ action, fate, givenUp }: Errand, voted: Access | undefined): Report {
   switch (fate.kind) {
     case "waiting": {
       const patience = `Do not do it again: this page keeps trying, and it cannot happen twice. It lapses at ${when(action.expiry)}.`;
@@ -27,7 +27,9 @@ function report({ action, fate }: Errand, voted: Access | undefined): Report {
       return {
         tone: "bad",
         headline: "Not done",
-        detail: "It lapsed before the nodes agreed on it, and now it never can happen. It is safe to do it again.",
+        detail: givenUp
+          ? "Now it never can happen. An account, space, post or poll that it names may be another since the rescue. Check that before you do it again."
+          : "It lapsed before the nodes agreed on it, and now it never can happen. It is safe to do it again.",
       };
     case "displaced":
       return {
@@ -35,13 +37,6 @@ function report({ action, fate }: Errand, voted: Access | undefined): Report {
         headline: "Not done",
         detail:
           "Something else that this account did took its place, and now it never can happen. Unless that was the same, it is safe to do it again.",
-      };
-    case "withheld":
-      return {
-        tone: "bad",
-        headline: "Not done",
-        detail:
-          "It was not sent again, because an account, space, post or poll that it names may now be another. Check that before you do it again.",
       };
     case "shut-out":
       return {

@@ -2,33 +2,34 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.ledger.rules.LostNumbers;
+import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.rules.RetiredAccounts;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.Question;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.state.Restart;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue gives up a newcomer's enrolment and a payment to her, and another newcomer is enrolled. */
 class RenumberedTest {
     private static final long MINUTE_MILLIS = 60_000;
 
     private final Town town = new Town();
-
-    /** As late as a library makes it. */
-    private final long oldExpiryMillis = town.nowMillis() + 20 * MINUTE_MILLIS + 33_000;
 
     @Test
     void theLostPaymentDoesNotPayHim() {
@@ -37,15 +38,12 @@ class RenumberedTest {
 
     @Test
     void norIfHundredsWereLost() {
-        assertThat(hisBalanceAfterLosing(LostNumbers.ACCOUNTS)).isZero();
+        assertThat(hisBalanceAfterLosing(RetiredAccounts.COUNT)).isZero();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-operate2-1: without an expiry, nothing shows that it is old",
-            withExceptions = AssertionError.class)
     void norIfMoreWere() {
-        assertThat(hisBalanceAfterLosing(LostNumbers.ACCOUNTS + 1)).isZero();
+        assertThat(hisBalanceAfterLosing(RetiredAccounts.COUNT + 1)).isZero();
     }
 
     @Test
@@ -53,116 +51,147 @@ class RenumberedTest {
         Ledger ledger = rescued();
         town.pass(MINUTE_MILLIS);
 
-        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
+        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), HistoryId.FIRST, 10 * MINUTE_MILLIS, ledger);
     }
 
     @Test
-    void norAfterASecondRescue() {
-        Ledger ledger = rescued();
-        town.pass(MINUTE_MILLIS);
-        List<Operation> between = onNewThings("erin", ledger);
-        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
-        town.pass(MINUTE_MILLIS);
-        List<Operation> after = onNewThings("fred", ledger);
-
-        assertOnlyNewActionsCanDo(between, ledger);
-        assertOnlyNewActionsCanDo(after, ledger);
-    }
-
-    /** Such an action is the very one that a right clock gives after the rescue. */
-    @Test
-    @ExpectedToFail(value = "bug-operate2-1: its expiry makes it look new", withExceptions = AssertionError.class)
     void norIfItsSignersClockWasFast() {
         Ledger ledger = rescued();
-        town.pass(MINUTE_MILLIS);
 
-        assertThat(verdictsOn(onNewThings("erin", ledger), oldExpiryMillis + 5 * MINUTE_MILLIS, ledger))
-                .doesNotContain(Verdict.DONE);
+        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), HistoryId.FIRST, 1_000 * MINUTE_MILLIS, ledger);
     }
 
     @Test
-    @ExpectedToFail(value = "bug-operate2-1: its expiry makes it look new", withExceptions = AssertionError.class)
     void norIfASecondRescueIsOverWithinSeconds() {
         Ledger ledger = rescued();
         town.pass(MINUTE_MILLIS);
         enrol("erin", ledger);
-        long expiryMillis = town.nowMillis() + Restart.LONGEST_LIFE.toMillis() + MINUTE_MILLIS;
+        HistoryId between = historyOf(ledger);
         ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
-        town.pass(MINUTE_MILLIS / 2);
 
-        assertThat(verdictsOn(onNewThings("fred", ledger), expiryMillis, ledger))
-                .doesNotContain(Verdict.DONE);
+        assertOnlyNewActionsCanDo(onNewThings("fred", ledger), between, 22 * MINUTE_MILLIS, ledger);
+    }
+
+    @Test
+    void norIfASecondRescueFromTheSameBackupHasGivenUpTheFirst() {
+        Ledger abandoned = rescued();
+        var payment = new Operation.Transfer(enrol("erin", abandoned), 20);
+        Action lost = sign(historyOf(abandoned), 1, Action.NO_EXPIRY, payment);
+        Ledger ledger = town.open();
+        ledger.certify(Town.certified(ledger.restart(Hash.of(new byte[1]))));
+
+        assertThat(enrol("fred", ledger)).isEqualTo(payment.recipient());
+        assertThat(town.order(ledger, lost).size()).isZero();
+        assertThat(ledger.standing(lost))
+                .as("this history cannot know that it is over")
+                .isEqualTo(Standing.OTHER_HISTORY);
     }
 
     @Test
     void norWithdrawsAnApprovalOfANewProposal() {
         Ledger ledger = rescued();
-        town.pass(MINUTE_MILLIS);
         long operator = Town.operator(0);
         long proposal = town.perform(ledger, operator, new Operation.Propose(new Change.Issue(1, 20)))
                 .created()
                 .orElseThrow();
-        Action lost = Action.sign(
-                ledger.lineage().genesis().hash(),
-                operator,
-                Town.keyOf(operator),
-                town.nextNumber(operator),
-                oldExpiryMillis,
-                new Operation.WithdrawApproval(proposal));
 
-        assertThat(town.order(ledger, lost).outcome(0).verdict()).isEqualTo(Verdict.NO_SUCH_PROPOSAL);
+        Action lost = sign(HistoryId.FIRST, operator, Action.NO_EXPIRY, new Operation.WithdrawApproval(proposal));
+
+        assertThat(town.order(ledger, lost).size()).isZero();
     }
 
     @Test
-    void itStillNamesWhatIsOlder() {
+    void anActionThatTheRescueHasKeptIsNotCalledExpired() {
         Ledger ledger = town.open();
-        List<Operation> before = onNewThings("dana", ledger);
-        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
-        town.pass(MINUTE_MILLIS);
-        onNewThings("erin", ledger);
-
-        assertThat(verdictsOn(before, oldExpiryMillis, ledger)).containsOnly(Verdict.DONE);
-    }
-
-    @Test
-    void aProgramThatKnowsOfNoRescueNamesNewThingsOnceTheOldActionsHaveExpired() {
-        Ledger ledger = rescued();
-        town.pass(MINUTE_MILLIS);
-        List<Operation> operations = onNewThings("erin", ledger);
-        town.pass(17 * MINUTE_MILLIS);
-
-        assertThat(verdictsOn(operations, town.nowMillis() + 5 * MINUTE_MILLIS, ledger))
-                .containsOnly(Verdict.DONE);
-    }
-
-    @Test
-    void whileBlockTimeStandsStillANewActionStillNamesWhatIsNew() {
-        Ledger ledger = rescued();
-
-        assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
-    }
-
-    @Test
-    void butOneFromBetweenTwoSuchRescuesDoesNot() {
-        Ledger ledger = rescued();
-        long expiryMillis = town.nowMillis() + Restart.LONGEST_LIFE.toMillis() + MINUTE_MILLIS;
+        Action kept = town.action(1, new Operation.Transfer(2, 20));
+        town.order(ledger, kept);
         ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
 
-        assertThat(verdictsOn(onNewThings("erin", ledger), expiryMillis, ledger))
-                .doesNotContain(Verdict.DONE);
+        assertThat(ledger.standing(kept)).isEqualTo(Standing.NUMBER_USED);
     }
 
-    private void assertOnlyNewActionsCanDo(List<Operation> operations, Ledger ledger) {
-        assertThat(verdictsOn(operations, oldExpiryMillis, ledger))
-                .containsExactly(
-                        Verdict.NO_SUCH_ACCOUNT,
-                        Verdict.NO_SUCH_ACCOUNT,
-                        Verdict.NO_SUCH_SPACE,
-                        Verdict.NO_SUCH_POST,
-                        Verdict.NO_SUCH_POLL,
-                        Verdict.VERSION_DIFFERS);
-        assertThat(verdictsOn(operations, town.nowMillis() + Restart.LONGEST_LIFE.toMillis() + 1, ledger))
-                .containsOnly(Verdict.DONE);
+    @Test
+    void aBlockFromBeforeTheRescueProvesNoActionExpired() {
+        Ledger ledger = town.open();
+        town.order(ledger);
+        var old = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+        var restart = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
+        town.order(ledger);
+        var present = new Response.Closed(ledger.read(new Query.OfNumber(1, 0)));
+        var payment = new Operation.Transfer(2, 20);
+        Action before = Action.sign(town.genesis.hash(), 1, Town.keyOf(1), 0, payment);
+        Action after =
+                Action.sign(town.genesis.hash(), historyOf(ledger), 1, Town.keyOf(1), 0, Action.NO_EXPIRY, payment);
+
+        assertThat(old.standingOf(before, ledger.lineage()))
+                .as("a later block may have applied it")
+                .isEqualTo(Standing.OPEN);
+        assertThat(old.standingOf(after, ledger.lineage())).isEqualTo(Standing.OTHER_HISTORY);
+        assertThat(restart.standingOf(before, ledger.lineage()))
+                .as("a client that is shown it has not been sent the next epoch")
+                .isEqualTo(Standing.OPEN);
+        assertThat(present.standingOf(before, ledger.lineage())).isEqualTo(Standing.EXPIRED);
+        assertThat(present.standingOf(after, ledger.lineage())).isEqualTo(Standing.OPEN);
+    }
+
+    @Test
+    void aRescueUnderVersion3StopsNoProgramAfterTheUpgrade() {
+        Town old = Town.inVersion(Version.THIRD);
+        Ledger ledger = old.open();
+        ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+        old.upgrade(ledger);
+
+        assertThat(old.order(ledger, old.action(1, new Operation.Transfer(2, 20)))
+                        .outcome(0)
+                        .succeeded())
+                .isTrue();
+    }
+
+    @Test
+    void toTheNodesOfVersion3AnActionThatNamesAHistoryIsAForgery() {
+        Town old = Town.inVersion(Version.THIRD);
+        Ledger ledger = old.open();
+        Action early = Action.sign(
+                old.genesis.hash(),
+                new HistoryId(7),
+                1,
+                Town.keyOf(1),
+                0,
+                Action.NO_EXPIRY,
+                new Operation.Transfer(2, 20));
+
+        var checked = CheckedEvent.of(old.event(ledger.committee(), 0, 0, early.toItem()), ledger.committee());
+
+        assertThat(ledger.reads(early)).isFalse();
+        assertThat(checked.actions()).isEmpty();
+        assertThat(checked.evidence()).hasSize(1);
+    }
+
+    private void assertOnlyNewActionsCanDo(
+            List<Operation> operations, HistoryId ended, long lifeMillis, Ledger ledger) {
+        for (Operation operation : operations) {
+            Action lost = sign(ended, 1, town.nowMillis() + lifeMillis, operation);
+
+            assertThat(town.order(ledger, lost).size()).isZero();
+            assertThat(ledger.standing(lost)).isEqualTo(Standing.EXPIRED);
+            assertThat(town.perform(ledger, 1, operation).verdict()).isEqualTo(Verdict.DONE);
+        }
+    }
+
+    private Action sign(HistoryId history, long signer, long expiryMillis, Operation operation) {
+        return Action.sign(
+                town.genesis.hash(),
+                history,
+                signer,
+                Town.keyOf(signer),
+                town.nextNumber(signer),
+                expiryMillis,
+                operation);
+    }
+
+    private static HistoryId historyOf(Ledger ledger) {
+        return ledger.committee().histories().current();
     }
 
     /** Makes one of each thing that has a number, and gives what member 1 could do to them. */
@@ -192,19 +221,6 @@ class RenumberedTest {
 
     private static Operation writing(RecordWrite write) {
         return new WriteRecords(Town.COMMONS, List.of(write), Optional.empty(), OptionalLong.empty());
-    }
-
-    private List<Verdict> verdictsOn(List<Operation> operations, long expiryMillis, Ledger ledger) {
-        return operations.stream()
-                .map(operation -> Action.sign(
-                        ledger.lineage().genesis().hash(),
-                        1,
-                        Town.keyOf(1),
-                        town.nextNumber(1),
-                        expiryMillis,
-                        operation))
-                .map(action -> town.order(ledger, action).outcome(0).verdict())
-                .toList();
     }
 
     @Test

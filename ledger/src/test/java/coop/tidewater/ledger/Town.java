@@ -303,6 +303,18 @@ final class Town {
         return Action.sign(genesis.hash(), signer, key, nextNumber(signer), operation);
     }
 
+    /** For the history that the ledger is in. The others are for the first. */
+    Action actionIn(Ledger ledger, long signer, SigningKey key, Operation operation) {
+        return Action.sign(
+                genesis.hash(),
+                ledger.committee().histories().current(),
+                signer,
+                key,
+                nextNumber(signer),
+                Action.NO_EXPIRY,
+                operation);
+    }
+
     /** For tests of many actions, which skip the signatures as a replay does. */
     Action unsigned(long signer, PublicKey key, long number, long expiryMillis, Operation operation) {
         return Action.create(
@@ -377,14 +389,14 @@ final class Town {
 
     /** Empty if it took no position. */
     Optional<Verdict> attempt(Ledger ledger, long signer, SigningKey key, Operation operation) {
-        Receipts receipts = order(ledger, action(signer, key, operation));
+        Receipts receipts = order(ledger, actionIn(ledger, signer, key, operation));
         return receipts.size() == 0
                 ? Optional.empty()
                 : Optional.of(receipts.outcome(0).verdict());
     }
 
     Outcome perform(Ledger ledger, long signer, Operation operation) {
-        return order(ledger, action(signer, operation)).outcome(0);
+        return order(ledger, actionIn(ledger, signer, keyOf(signer), operation)).outcome(0);
     }
 
     static <V> Map<Long, V> list(Ledger ledger, Sort<Long, V> sort, long owner) {

@@ -6,6 +6,7 @@ import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Patience;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +48,10 @@ public final class Online {
         return home;
     }
 
+    public Duration timeout() {
+        return Duration.ofSeconds(timeoutSeconds);
+    }
+
     public Session open() throws IOException {
         return open(Patience.STANDARD, acceptsOld);
     }
@@ -77,6 +82,14 @@ public final class Online {
         }
     }
 
+    /** The one that the wallet has last heard of. It too is known once any command has had an answer. */
+    public HistoryId history() throws IOException {
+        try (Session session = open()) {
+            session.unit();
+            return session.client().clock().history();
+        }
+    }
+
     public Wallet.Network network() throws IOException {
         Wallet.Network known = home.wallet().network();
         return nodes.isEmpty()
@@ -86,8 +99,7 @@ public final class Online {
 
     private Session openListed(Patience patience, boolean mayBeOld) throws IOException {
         List<Hash> restarts = trustedRestarts.stream().map(Hash::fromHex).toList();
-        var session =
-                new Session(home, network(), patience.givingUpAfter(Duration.ofSeconds(timeoutSeconds)), mayBeOld);
+        var session = new Session(home, network(), patience.givingUpAfter(timeout()), mayBeOld);
         restarts.forEach(session.client().verifier()::trustRestart);
         return session;
     }

@@ -310,7 +310,9 @@ public final class Words {
     }
 
     private static String of(Action action, Outcome outcome) {
-        if (outcome.created().isEmpty() || action.operation() instanceof SealedTransfer) {
+        if (outcome.created().isEmpty()
+                || action.operation() instanceof SealedTransfer
+                || action.operation() instanceof Operation.Erase) {
             return of(outcome);
         }
         long number = outcome.created().getAsLong();

@@ -12,24 +12,26 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Answer;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.Committee;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** What each kind of response must show before it is believed. Its anchor has been verified already. */
 public final class Checks {
     private Checks() {}
 
-    public static Receipt submitted(Action action, Response response) {
+    public static Receipt submitted(Action action, Response response, Supplier<Lineage> lineage) {
         if (response instanceof Response.Closed closed) {
-            Standing standing = closed.standingOf(action);
+            Standing standing = closed.standingOf(action, lineage.get());
             throw switch (standing) {
                 case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
                     new ActionClosedException(action, standing, closed.signer().position());
-                case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN ->
+                case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN, OTHER_HISTORY ->
                     LedgerException.forged("the action may still be applied");
             };
         }

@@ -27,6 +27,7 @@ import coop.tidewater.migrate.v3.protocol.state.StateTable;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.quota.OverQuota;
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +67,7 @@ public final class FrozenRulebook implements Rulebook {
     }
 
     @Override
-    public Standing standing(Action action, CertifiedRecords records) {
+    public Standing standing(Action action, Histories histories, CertifiedRecords records) {
         if (!reads(action)) {
             return Standing.OPEN; // It may yet take a position, after the upgrade.
         }

@@ -11,14 +11,18 @@ import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Inclusion;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.StateProof;
+import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A node's answer to one {@link Request}. */
@@ -86,10 +90,26 @@ public sealed interface Response
             return signer.anchor();
         }
 
-        /** No final standing depends on the version. */
-        public Standing standingOf(Action action) {
-            var account = signer.open(new Query.OfNumber(action.signer(), action.number()));
-            return Standing.of(action, account, anchor().header().timeMillis());
+        /** What it proves. No final standing depends on the version. */
+        public Standing standingOf(Action action, Lineage lineage) {
+            BlockHeader block = anchor().header();
+            return Standing.of(action, accountOf(action), block.timeMillis(), lineage.historiesAt(block));
+        }
+
+        /** In words, for one that this node has made or checked. */
+        public Problem asProblem(Action action) {
+            return switch (accountOf(action).map(NumberedAccount::use).orElse(UsedNumbers.Use.FREE)) {
+                case USED -> Problem.of(Standing.NUMBER_USED, action);
+                case RETIRED -> Problem.of(Standing.NUMBER_RETIRED, action);
+                case FREE ->
+                    action.hasExpiredAt(anchor().header().timeMillis())
+                            ? Problem.of(Standing.EXPIRED, action)
+                            : Problem.ENDED_BY_A_RESCUE;
+            };
+        }
+
+        private Optional<NumberedAccount> accountOf(Action action) {
+            return signer.open(new Query.OfNumber(action.signer(), action.number()));
         }
 
         @Override

@@ -16,6 +16,8 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
@@ -171,7 +173,9 @@ final class Federation implements AutoCloseable {
     }
 
     private Action sign(long account, Operation operation) {
-        return Action.sign(genesis.hash(), account, keyOf(account), ++lastNumber, operation);
+        HistoryId history =
+                serving().isEmpty() ? HistoryId.FIRST : committee().histories().current();
+        return Action.sign(genesis.hash(), history, account, keyOf(account), ++lastNumber, Action.NO_EXPIRY, operation);
     }
 
     /** The reads go to any node, even one that is behind. */
@@ -231,14 +235,17 @@ final class Federation implements AutoCloseable {
 
     /** By the node that answers from the highest block. */
     Roster roster() {
+        return committee().roster();
+    }
+
+    private Committee committee() {
         return serving().stream()
                 .map(running -> running.node().ledger())
                 .max(Comparator.comparingLong(
                         ledger -> ledger.certified().header().height()))
                 .orElseThrow()
                 .lineage()
-                .newest()
-                .roster();
+                .newest();
     }
 
     /** These reach only each other. */

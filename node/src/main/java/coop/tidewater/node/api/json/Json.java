@@ -3,7 +3,6 @@ package coop.tidewater.node.api.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
-import coop.tidewater.node.api.privacy.Concerned;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
@@ -28,6 +27,7 @@ import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.statement.LinePage;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Instant;
 import java.util.Collection;
@@ -71,7 +71,7 @@ public final class Json {
     public static Optional<Problem> problemIn(Request request, Response response) {
         if (response instanceof Response.Closed closed && request instanceof Request.Submit(Item item, boolean _)) {
             Action action = Action.of(item.bytes());
-            return Optional.of(Problem.of(closed.standingOf(action), action));
+            return Optional.of(closed.asProblem(action));
         }
         return response instanceof Problem problem ? Optional.of(problem) : Optional.empty();
     }
@@ -114,7 +114,7 @@ public final class Json {
                     .put("amount", credit.amount())
                     .put("reference", credit.reference());
         });
-        Concerned.spaceOf(new BlockBody.Leaf(transaction, outcome)).ifPresent(space -> json.put("space", space));
+        SpaceLink.spaceOf(new BlockBody.Leaf(transaction, outcome)).ifPresent(space -> json.put("space", space));
         switch (transaction) {
             case Action _ -> {}
             case Payment payment -> json.put("row", payment.row());

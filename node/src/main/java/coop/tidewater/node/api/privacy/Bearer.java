@@ -104,7 +104,7 @@ final class Bearer implements Visitor {
             return tellsOfAccount ? screen(Action.of(item.bytes()), answer) : answer;
         }
         if (audience == Audience.Everyone.KNOWING_ITS_ID && answer instanceof Response.Receipted(Receipt receipt)) {
-            return receipt.outcome().isOfASaltedRow()
+            return receipt.outcome().isOfASaltedRow(receipt.position())
                             && refusal(Audience.Everyone.OPERATORS).isPresent()
                     ? Problem.NO_RECEIPT
                     : answer;
@@ -134,7 +134,7 @@ final class Bearer implements Visitor {
         if (!action.verifies(permissions.ledger.genesis().hash())) {
             return Problem.BADLY_SIGNED;
         }
-        return answer instanceof Response.Closed closed ? Problem.of(closed.standingOf(action), action) : answer;
+        return answer instanceof Response.Closed closed ? closed.asProblem(action) : answer;
     }
 
     @Override
