@@ -107,5 +107,5 @@ test("the page reads a workbook as it is shown", async ({ browser, network }) =>
   await steward.unfold("Invite a whole register");
   await steward.page.getByLabel("The register").setInputFiles("test/sheets/a-balance-that-was-never-calculated.xlsx");
   await steward.press("Review the register");
-  await expect(steward.page.getByRole("alert")).toContainText("the balance is a formula without a stored value");
+  await expect(steward.page.getByRole("alert")).toContainText("Line 2: the formula in B2 cannot be evaluated here");
 });
