@@ -77,11 +77,11 @@ final class Stages {
                         QUICK_NODES + "PORT=8600 examples/run"),
                 realTime("outside", "outside", 2, 3, List.of(BUILD), "lab/outside/ci"),
                 realTime("release", "release", 2, 3, List.of(BUILD), ".ci/release"),
-                simulation("seeds", 6, 6, "--seeds 1000"),
-                simulation("scenarios", 4, 8, "--check"),
-                simulation("shared", 4, 8, "--check --set sharesChecking=true"),
-                computing("full-size", "300-healthy", 6, 30, List.of(BUILD), ".ci/full-size healthy"),
-                computing("full-size", "300-stalled", 6, 30, List.of(BUILD), ".ci/full-size stalled"));
+                simulation("seeds", 4, 6, "--seeds 1000"),
+                simulation("scenarios", 6, 10, "--check"),
+                simulation("shared", 6, 10, "--check --set sharesChecking=true"),
+                computing("full-size", "300-healthy", 3, 18, List.of(BUILD), ".ci/full-size healthy"),
+                computing("full-size", "300-stalled", 5, 24, List.of(BUILD), ".ci/full-size stalled"));
     }
 
     /** The jobs that must run for these to run: the set-up, but not those that they only wait for. */

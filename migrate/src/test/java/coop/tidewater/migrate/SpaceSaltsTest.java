@@ -29,7 +29,7 @@ class SpaceSaltsTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(ints = {Version.FIRST, Version.FIRST + 1})
+    @ValueSource(ints = {Version.FIRST, Version.FIRST + 1, Version.FOURTH})
     void twoSpacesOfTheSameMembersDifferAndAnOldSaltIsOfNoUse(int version) {
         try (Ledger ledger = TinyNetwork.open(folder, version, SpaceSaltsTest::addTwins)) {
             TinyNetwork.perform(ledger, ADMIN, TinyNetwork.key("admin"), new Operation.Transfer(GUEST, 1));
