@@ -349,6 +349,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [ci](v4-ci.md) CI from one queue
 - [v4-debts](v4-one-book-of-debts.md) One book of debts: a payment names what it pays, and nothing that can be named is forgotten
 - [v4-clients-ask](v4-clients-ask.md) A rent that was paid ahead was taken again: the library and the command offer debts, and guess nothing
 - [v4-fixtures](v4-fixtures-of-version-3.md) What version 3 stored, how encodings are pinned, and the upgrade that gave up at an expired vote
@@ -365,6 +366,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
 - [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
+- [v4-frozen-rules](v4-frozen-rules.md) The rules of versions 2 and 3 as one frozen copy, joined to the live ledger by bytes
+- [v4-histories](v4-an-action-names-its-history.md) A rescue makes every earlier action expire
+- [v4-space-feeds](v4-a-chain-for-each-space.md) A space's actions are linked in their receipts, so that its feed can omit none
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [One approval, and all invitations](v4-one-approval-and-all-invitations.md) Three things that the page could not say, because the ledger could not
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true

@@ -78,6 +78,7 @@ export {
   Link,
   type LinkOf,
   type NameCard,
+  namesItsMaker,
   parseLink,
 } from "./links.ts";
 export { entriesOf } from "./lists.ts";

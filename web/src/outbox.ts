@@ -6,9 +6,10 @@ import { startOfMonth } from "./calendar.ts";
 import { claimCodeIn } from "./claims.ts";
 import { isSameDebt } from "./debt.ts";
 import { type Due, duesAt, paymentOfDue } from "./dues.ts";
-import type { Trying } from "./failover.ts";
+
+import { pause, type Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
-import { namesOnlyOlderThings } from "./numbered.ts";
+
 import { LooksLikeRent, meaningOfPayment } from "./offers.ts";
 import { asSearched, isOfVersion1, paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
@@ -33,14 +34,13 @@ export interface OutboxStore extends Notes {
 
 /**
  * A receipt's verdict says whether the rules allowed the action. One that has `expired` or was `displaced` never happened and never
- * will. `already-used`: its number is used, and no node would say by which action. `withheld`: a rescue has undone it, and it was not
- * sent again, because a number in it may now be that of another account, space, post or poll. `shut-out`: it can happen no more,
- * and its key has left the account, so no node shows this client whether it did.
+ * will. `already-used`: its number is used, and no node would say by which action. `shut-out`: it can happen no more, and its key has
+ * left the account, so no node shows this client whether it did.
  */
 export type Delivery =
   | { readonly kind: "waiting"; readonly setback?: Setback }
   | { readonly kind: "receipted"; readonly entry: Entry }
-  | { readonly kind: ActionClosed["how"] | "displaced" | "withheld" | "shut-out" };
+  | { readonly kind: ActionClosed["how"] | "displaced" | "shut-out" };
 
 export interface Errand {
   readonly id: string;
@@ -92,6 +92,7 @@ export interface Collected {
   readonly fate: Delivery;
 }
 
+const LOOK_AGAIN_MILLIS = 10_000;
 const SHUT_OUT = { kind: "shut-out" } as const;
 const notSent = (error: unknown) => Promise.reject(new NotSent(error));
 const idOf = (action: Action) => toHex(actionId(action));
@@ -151,7 +152,7 @@ export class Outbox {
     return Promise.all(this.stored().map((action) => this.#deliver(action)));
   }
 
-  /** Sends again, in their order, the newest actions whose receipts a rescue has given up. Most will have expired, and some are withheld. */
+  /** Settles, in their order, the newest actions whose receipts a rescue has given up. From version 4 on, all of them have expired. */
   async resumeGivenUp(): Promise<Errand[]> {
     const deliveries: Promise<Errand>[] = [];
     for (const { action, receipt } of await this.#receipts.givenUp()) {
@@ -288,8 +289,7 @@ export class Outbox {
       await this.#fileLate(idOf(action)).catch(notSent);
       const fate = this.#errands.get(idOf(action))?.fate.kind;
       if (fate === "expired" || fate === "displaced" || fate === "receipted") continue;
-      // The member now asks for it with the numbers that hold today.
-      if (fate === "withheld") this.#deliveries.delete(idOf(action));
+
       this.#deliver(action);
       throw new AlreadyWaiting(action);
     }
@@ -324,7 +324,9 @@ export class Outbox {
       show({ kind: "waiting" });
     }
     await turn;
-    if (errand.givenUp && (await this.#mayHitAnother(errand.action))) return show({ kind: "withheld" });
+
+    if (errand.givenUp && !this.member.client.verifier.endOfHistory(errand.action.history))
+      await this.#outlive(errand.action);
     const fate = await this.#finalFate(errand.action, (setback) => {
       this.options.onSetback?.(setback);
       show({ kind: "waiting", setback });
@@ -339,12 +341,12 @@ export class Outbox {
     return settled;
   }
 
-  async #mayHitAnother(lost: Action): Promise<boolean> {
-    const { client } = this.member;
+  /** A lost action may name what is now another's. Before version 4 the ledger may still take it, so it is not sent while it is open. */
+  async #outlive(lost: Action): Promise<void> {
     const untilAnswered = { patienceMillis: Infinity, signal: this.options.signal };
-    const isSafe = await namesOnlyOlderThings(client, lost.operation, untilAnswered).catch(() => false);
-    if (isSafe) return false;
-    return ((await fateOf(client, lost, untilAnswered).catch(() => undefined))?.kind ?? "open") === "open";
+    while ((await fateOf(this.member.client, lost, untilAnswered).catch(() => undefined))?.kind === "open") {
+      await pause(LOOK_AGAIN_MILLIS);
+    }
   }
 
   /** An action that was stored long ago may have been applied, though no node has its receipt at hand any more. */

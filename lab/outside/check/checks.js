@@ -104,6 +104,7 @@ export const checks = {
       if (sent ? sent.flaw : !isSignedBy(action.key, network, encoded)) yield { position, flaw: sent?.flaw ?? 'a bad signature' };
       if (keys && !keys.includes(action.key)) yield { position, flaw: "not the account's key" };
       if (action.expiry > 0 && block.time > action.expiry) yield { position, flaw: 'expired' };
+      if (action.history !== block.history) yield { position, flaw: 'of another history' };
     }
   },
 
@@ -120,7 +121,7 @@ export const checks = {
       if (id && ACCUSATIONS.includes(code) && !history.sent.get(id).flaw) yield { goodActionCalledBad: problem };
     }
     for (const [id, taken] of copiesTaken) if (taken === 0 && history.placeOf.has(id)) yield { alwaysRefusedYetApplied: id };
-    for (const closed of history.all('closed')) if (closed.why === 'expired' && history.placeOf.has(closed.id)) yield { closedYetApplied: closed };
+    for (const closed of history.all('closed')) if (closed.why !== 'used' && history.placeOf.has(closed.id)) yield { closedYetApplied: closed };
   },
 
   *'P4 reads never go back'(history) {

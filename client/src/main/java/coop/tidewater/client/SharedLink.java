@@ -10,6 +10,7 @@ import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -53,6 +54,7 @@ public sealed interface SharedLink {
             case 2 -> PaymentRequest.decode(in, false);
             case 3 -> new Device(in.varint(), NewKey.decode(in));
             case 4 -> PaymentRequest.decode(in, true);
+            case 5 -> PaymentRequest.decodeAfterARescue(in);
             default -> throw new MalformedException("a link is of an unknown kind");
         };
     }
@@ -165,9 +167,16 @@ public sealed interface SharedLink {
     /**
      * @param amount 0 if the payer chooses. Such a link is also how a name is handed on
      * @param madeSecond tells the request from another for the same thing. 0 if the link does not say
+     * @param history in which it was made. Before paying, ask whether it {@linkplain #namesItsMaker names its maker} still
      */
     record PaymentRequest(
-            int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond)
+            int networkTag,
+            long account,
+            Optional<NameCard> card,
+            long amount,
+            String reference,
+            long madeSecond,
+            HistoryId history)
             implements SharedLink {
         public PaymentRequest {
             MalformedException.require(
@@ -176,6 +185,21 @@ public sealed interface SharedLink {
                                     <= Operation.Transfer.MAX_REFERENCE_BYTES,
                     "a request's amount is not negative, and its reference has at most "
                             + Operation.Transfer.MAX_REFERENCE_BYTES + " bytes");
+        }
+
+        /** For a network that was never rescued, or an account that is older than its rescues. */
+        public PaymentRequest(
+                int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond) {
+            this(networkTag, account, card, amount, reference, madeSecond, HistoryId.FIRST);
+        }
+
+        public PaymentRequest madeIn(HistoryId other) {
+            return new PaymentRequest(networkTag, account, card, amount, reference, madeSecond, other);
+        }
+
+        /** False if a rescue may have given its account's number to somebody else since. It blocks. */
+        public boolean namesItsMaker(LedgerClient client) {
+            return client.isSameAccount(account, history).join();
         }
 
         public static int tagOf(Hash network) {
@@ -201,6 +225,11 @@ public sealed interface SharedLink {
                             .orElseGet(() -> new Debt.Request(account, reference, amount, madeSecond)));
         }
 
+        private static PaymentRequest decodeAfterARescue(Decoder in) {
+            HistoryId history = HistoryId.decodeLater(in);
+            return decode(in, true).madeIn(history);
+        }
+
         private static PaymentRequest decode(Decoder in, boolean isDated) {
             return new PaymentRequest(
                     ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt(),
@@ -213,12 +242,16 @@ public sealed interface SharedLink {
 
         @Override
         public void encode(Encoder out) {
-            out.octet(madeSecond > 0 ? 4 : 2)
-                    .raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
+            if (history.isFirst()) {
+                out.octet(madeSecond > 0 ? 4 : 2);
+            } else {
+                history.encodeLater(out.octet(5));
+            }
+            out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
             out.varint(account).flag(card.isPresent());
             card.ifPresent(found -> found.encode(out));
             out.varint(amount).text(reference);
-            if (madeSecond > 0) {
+            if (madeSecond > 0 || !history.isFirst()) {
                 out.varint(madeSecond);
             }
         }

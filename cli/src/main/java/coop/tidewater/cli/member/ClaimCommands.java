@@ -131,7 +131,8 @@ public final class ClaimCommands {
                         Optional.empty(),
                         bill.amount(),
                         invoice.claim().name(),
-                        invoice.code().asMade()),
+                        invoice.code().asMade(),
+                        party.acting.history()),
                 page);
     }
 

@@ -6,6 +6,7 @@ import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.Patience;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +79,14 @@ public final class Online {
     public Unit unit() throws IOException {
         try (Session session = open()) {
             return session.unit();
+        }
+    }
+
+    /** The one that the wallet has last heard of. It too is known once any command has had an answer. */
+    public HistoryId history() throws IOException {
+        try (Session session = open()) {
+            session.unit();
+            return session.client().clock().history();
         }
     }
 

@@ -4,6 +4,7 @@ import coop.tidewater.node.config.Settings;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,8 @@ record RunPlan(RunSubject subject, long highestNumber, long expiryMillis, Map<In
         return new RunPlan(subject, highestNumber, expiryMillis, numbers);
     }
 
-    Action sign(int row, Operation operation, SigningKey key) {
-        return Action.sign(subject.network(), subject.account(), key, numberOf(row), expiryMillis, operation);
+    Action sign(int row, Operation operation, SigningKey key, HistoryId history) {
+        return Action.sign(subject.network(), history, subject.account(), key, numberOf(row), expiryMillis, operation);
     }
 
     boolean made(Action action, int row) {

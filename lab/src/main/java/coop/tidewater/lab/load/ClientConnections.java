@@ -7,6 +7,7 @@ import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.proof.Lineage;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public final class ClientConnections {
     private static final int MIN_IN_ALL = 16;
 
+    private final Verifier verifier;
     private final ClientKind client;
     private final List<List<NodeClient>> plain;
     /** On these a node acknowledges each action. Like the others, they are opened only when first used. */
@@ -47,6 +49,7 @@ public final class ClientConnections {
         addresses = nodes.stream()
                 .map(node -> new InetSocketAddress(node.host(), node.port()))
                 .toList();
+        this.verifier = verifier;
         acknowledged = byNode(nodes, node -> transport.connectAcknowledged(node, verifier, keys));
         plain = client == ClientKind.LIBRARY
                 ? acknowledged
@@ -101,5 +104,9 @@ public final class ClientConnections {
                                 .limit(each)
                                 .toList()))
                 .toList();
+    }
+
+    Lineage lineage() {
+        return verifier.lineage().orElseThrow();
     }
 }

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.history.Sealing;
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.NumberedAccount;
@@ -28,12 +29,13 @@ final class LiveRulebook implements Rulebook {
     }
 
     @Override
-    public Standing standing(Action action, CertifiedRecords records) {
+    public Standing standing(Action action, Histories histories, CertifiedRecords records) {
         return Standing.of(
                 action,
                 records.get(StateTable.ACCOUNTS, action.signer())
                         .map(signer -> NumberedAccount.of(signer, action.number(), pagesIn(records))),
-                records.timeMillis());
+                records.timeMillis(),
+                histories);
     }
 
     @Override

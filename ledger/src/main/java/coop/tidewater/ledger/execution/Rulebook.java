@@ -7,6 +7,7 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.quotas.QuotaCheck;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,7 @@ public interface Rulebook {
     /** Whether this version has such an action at all. To its nodes any other is a forgery, so it must never be put into an event. */
     boolean reads(Action action);
 
-    Standing standing(Action action, CertifiedRecords records);
+    Standing standing(Action action, Histories histories, CertifiedRecords records);
 
     /** Empty if the signer has no account. */
     Optional<QuotaCheck> quotas(Action action, CertifiedRecords records);

@@ -7,7 +7,8 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
-import coop.tidewater.protocol.state.Restart;
+import coop.tidewater.protocol.roster.Histories;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -196,12 +197,18 @@ public final class Lineage {
         return newest().branch();
     }
 
-    /** Whether the blocks after that one may still hold actions to a {@link Restart}. */
-    public boolean isSoonAfterARestart(BlockHeader block) {
-        return endOf(branch().number() - 1)
-                .filter(restart -> restart.next().version() >= Version.THIRD
-                        && block.height() - restart.lastBlock().header().height() < Restart.BLOCKS)
-                .isPresent();
+    /** As that block shows them. A restart does not count for itself, since whoever is shown it need not know the epoch after it yet. */
+    public Histories historiesAt(BlockHeader block) {
+        return committee(block.epoch()).orElseGet(this::newest).histories();
+    }
+
+    /** The restart that ended that history, if one of this lineage's did. */
+    public Optional<BlockHeader> endOf(HistoryId history) {
+        return changes.stream()
+                .map(change -> change.lastBlock().header())
+                .filter(end ->
+                        committee(end.nextEpoch()).orElseThrow().histories().hasEnded(history))
+                .findFirst();
     }
 
     /** The restarts that have ended that epoch or later ones, the oldest first. */

@@ -1,19 +1,16 @@
 package coop.tidewater.node.api.privacy;
 
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Kind;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
-import coop.tidewater.protocol.action.Subject;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** The audiences of what is asked for by a number that does not say whose it is. */
 public final class Concerned {
@@ -49,22 +46,7 @@ public final class Concerned {
         var leaf = new BlockBody.Leaf(entry.transaction(), entry.receipt().outcome());
         var audiences = new ArrayList<Audience>();
         StatementLine.forEachParty(leaf, party -> audiences.add(new Audience.Readers(party)));
-        spaceOf(leaf).ifPresent(space -> audiences.add(new Audience.InSpace(space)));
+        SpaceLink.spaceOf(leaf).ifPresent(space -> audiences.add(new Audience.InSpace(space)));
         return entry.transaction() instanceof Ruling ? Audience.Everyone.MEMBERS : new Audience.AnyOf(audiences);
-    }
-
-    /** The space that it changed, if any. An erasure names only its post. */
-    public static OptionalLong spaceOf(BlockBody.Leaf leaf) {
-        if (!(leaf.transaction() instanceof Action action) || !leaf.outcome().succeeded()) {
-            return OptionalLong.empty();
-        }
-        return switch (action.operation().subject(action.signer())) {
-            case Subject.ASpace(long space) -> OptionalLong.of(space);
-            case Subject.Created _
-            when action.operation().kind().creates() == Kind.Creates.SPACE ->
-                leaf.outcome().created();
-            case Subject.Created _, Subject.AnAccount _, Subject.Payees _, Subject.APost _, Subject.Federation _ ->
-                OptionalLong.empty();
-        };
     }
 }

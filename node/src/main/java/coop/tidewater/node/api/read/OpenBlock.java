@@ -5,7 +5,6 @@ import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.node.api.privacy.Audience;
-import coop.tidewater.node.api.privacy.Concerned;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Response;
@@ -18,6 +17,7 @@ import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +42,7 @@ public final class OpenBlock {
     /** A subject in the high half and the index of a leaf about it in the low, sorted. All of the block's followers share it. */
     private long @Nullable [] bySubject;
 
-    /** The positions of the erasures, by subject. Each costs a read of the disk, so only a space's follower has them looked up. */
+    /** The positions of the erasures that name no space, as none did before version 4, by subject. Each costs a read of the disk, so only a space's follower has them looked up. */
     private @Nullable Map<Long, List<Long>> erasures;
 
     private OpenBlock(Block block, Ledger ledger) {
@@ -117,6 +117,7 @@ public final class OpenBlock {
             for (int index = 0; index < leaves.size(); index++) {
                 BlockBody.Leaf leaf = leaves.get(index);
                 if (leaf.outcome().succeeded()
+                        && leaf.outcome().created().isEmpty()
                         && leaf.transaction() instanceof Action action
                         && action.operation() instanceof Operation.Erase erase) {
                     found.computeIfAbsent(subjectOf(erase), _ -> new ArrayList<>())
@@ -152,7 +153,7 @@ public final class OpenBlock {
             int index = i;
             StatementLine.forEachParty(
                     leaves.get(i), party -> keys.add(accountAsSubject(party) << Integer.SIZE | index));
-            Concerned.spaceOf(leaves.get(i))
+            SpaceLink.spaceOf(leaves.get(i))
                     .ifPresent(space -> keys.add(spaceAsSubject(space) << Integer.SIZE | index));
         }
         return keys.build().sorted().toArray();
