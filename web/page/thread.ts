@@ -111,13 +111,11 @@ export class Thread {
     return this.refresh();
   }
 
-  /** Reads those posts again, or all, since some may have been erased. Nothing in the space's own record shows that. */
-  async reread(some?: readonly bigint[]): Promise<void> {
-    const numbers = (some ?? [...this.#known.keys()]).filter(
-      (number) => this.#known.get(number)?.legibility !== "erased",
-    );
+  /** Reads the posts again, since some may have been erased. */
+  async reread(): Promise<void> {
+    const numbers = [...this.#known.keys()];
     for (const { value } of numbers.length > 0 ? await this.connection.readAll(numbers.map(queries.post)) : []) {
-      if (value && !(some && value.text)) this.#known.set(value.number, await this.#shown(value));
+      if (value) this.#known.set(value.number, await this.#shown(value));
     }
     this.posts.value = this.posts.value.map((post) => this.#known.get(post.number) ?? post);
   }

@@ -28,19 +28,12 @@ interface Props {
   readonly number: bigint;
 }
 
-const postsOnScreen = () =>
-  [...document.querySelectorAll<HTMLElement>("[data-post]")].flatMap((element) => {
-    const { top, bottom } = element.getBoundingClientRect();
-    return bottom > 0 && top < innerHeight ? BigInt(element.dataset.post ?? 0) : [];
-  });
-
 export function SpaceView({ session, number, first }: Props & { first: bigint | undefined }) {
   const answered = useSignal<bigint | undefined>(undefined);
   const thread = useMemo(() => new Thread(session, number, first), [number]);
   useEvery(POLL_MILLIS, () => thread.refresh());
   useEvery(POLL_MILLIS, () => thread.tend());
-  useEvery(POLL_MILLIS, () => thread.reread(postsOnScreen()));
-  useEvery(REREAD_MILLIS, () => thread.reread(), [session.receipts]);
+  useEvery(REREAD_MILLIS, () => thread.reread(), [session.receipts, thread.space.value?.value?.newestAction]);
 
   const lookUp = async () => ({ listing: await listingOf(session, number, session.account) });
   const listed = useWatched(lookUp, [number, session.receipts]).value;
@@ -161,7 +154,7 @@ function PostView({
     act: async () => session.outbox.send((await session.connection.read(queries.erasure(post.number))).value),
   });
   return (
-    <li data-post={String(post.number)}>
+    <li>
       <small>
         <strong>
           <Who session={session} account={author} />
