@@ -31,8 +31,9 @@ warnings, the landlord's search of the statement before each collection, and the
   equal terms count as one, so a program may sign its retry with a new time, and would have paid twice.
 - **The outbox still remembers equal parts.** I first took `paid` to make that unnecessary. It stops a stale dialog, but not a program that is
   run again: that reads the debt anew, and would pay on top of its first part. The page passes the check, since its dialog shows what is paid.
-- **A payment by hand is looked for again when the member confirms.** A transfer leaves no record but its line, so the ledger cannot refuse
-  a link that was paid by hand meanwhile. This costs one more round trip. Two confirmations within the same second can still both pass.
+- **A payment by hand is looked for again when the member confirms a link.** A transfer leaves no record but its line, so the ledger cannot refuse
+  a link that was paid by hand meanwhile. Two confirmations within the same second can still both pass. I first did that for every
+  transfer. It cost each a round trip, and with silent nodes doubled the wait for an error, which the test of two tabs showed.
 - **A link that the payer takes for one of the debts pays that debt,** and leaves no record of the link. So when it is opened again, the
   dialog says that as much has been paid since it was made.
 - **Another's invoice cannot be read,** and a proof of it would show the creditor's balance. The page goes by the member's own payments,

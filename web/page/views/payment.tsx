@@ -10,6 +10,8 @@ import {
   isSameName,
   type Line,
   meaningOfPayment,
+  NoAnswer,
+  NotSent,
   type Operation,
   type Paid,
   type PayDebt,
@@ -165,7 +167,7 @@ const detailsOf = ({ reference, isSealed, note, warnings }: Plan): ComponentChil
 ];
 
 async function send({ outbox, contacts }: Session, payee: Payee, plan: Plan): Promise<void> {
-  await plan.check?.();
+  await plan.check?.().catch((error) => Promise.reject(error instanceof NoAnswer ? new NotSent(error) : error));
   await outbox.send(plan.operation, plan.after, { besideRent: true, isPublic: !plan.isSealed });
   if (payee.card) contacts.keep(payee.account, payee.card);
 }
@@ -227,16 +229,6 @@ async function paymentLike(own: Governed, payee: Payee, { amount, reference }: T
 const repeatWords = ({ time, position }: Paid) =>
   `You have paid the very same already: on ${when(time)}, at position ${position}. Go on only if you mean to pay a second time.`;
 
-/** The ledger keeps no record of a transfer, so only the statement shows one that was made while the dialog was open. */
-const checkAgainst =
-  (shown: readonly (Paid | undefined)[], session: Session, payee: Payee, terms: Terms, since: bigint) => async () => {
-    // Without an answer the payment cannot be signed either, and the outbox says so.
-    const own = await session.read(session.account).catch(() => undefined);
-    const { same } = own ? await paymentLike(own, payee, terms, since) : {};
-    if (same && !shown.some((each) => each?.position === same.position))
-      throw new RangeError(`Nothing was sent: the very same has been paid meanwhile, on ${when(same.time)}.`);
-  };
-
 /** @param since an equal payment before then was for an earlier month */
 async function planTransfer(own: Governed, payee: Payee, terms: Terms, since: bigint): Promise<Plan> {
   const { session } = own;
@@ -257,7 +249,6 @@ async function planTransfer(own: Governed, payee: Payee, terms: Terms, since: bi
     warnings: [earlier ? repeatWords(earlier) : doubt],
     isRepeat: earlier !== undefined,
     after,
-    check: checkAgainst([same, after], session, payee, terms, since),
   };
 }
 
@@ -282,10 +273,12 @@ async function planLink(own: Governed, payee: Payee, terms: Terms): Promise<Plan
     isRepeat: earlier !== undefined,
     after: old,
     sinceMade: since > 0n ? asMuch : undefined,
-    // The ledger itself refuses a second payment of the link.
-    check: async () =>
-      (await book.hasPaid(request).catch(() => true))
-        ? undefined
-        : checkAgainst([same], session, payee, terms, since)(),
+    // The ledger refuses a second payment of the link. But it keeps no record of one by hand, which only the statement shows.
+    async check() {
+      if (await book.hasPaid(request)) return;
+      const { same: byHand } = await paymentLike(await session.read(account), payee, terms, since);
+      if (byHand && byHand.position !== same?.position)
+        throw new RangeError(`Nothing was sent: the very same has been paid meanwhile, on ${when(byHand.time)}.`);
+    },
   };
 }
