@@ -18,8 +18,8 @@ expiry. That took `LostNumbers`, a list of what each operation names, two sorts 
 
 The TypeScript outbox no longer guesses what a lost action names. Under version 4 it has expired. Under earlier versions the outbox waits until it has, and sends nothing.
 
-**A wrong first version** let the restart itself prove an action expired. A node sends an epoch's beginning only with a block of that epoch, so for the three seconds until the next block, honest nodes seemed to call open actions closed.
-`lab/outside`'s trial `rescue` saw five such answers. Only a later block counts now, and until then a node says that the outcome is unknown.
+**A wrong guess.** `lab/outside`'s trial `rescue` saw five answers that called an open action closed, all within seconds of the restart. The guess was that a client which is shown the restart does not know the next epoch yet, so only later
+blocks were let count. The next run had seven. A node does send that epoch. The fault was the recorder's: it signed an action again in place, and judged a second copy's answer by the new bytes. The stricter rule was taken back.
 
 ## The 1,000 retired numbers stay
 

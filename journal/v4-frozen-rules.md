@@ -12,7 +12,7 @@ until its network has voted, beside nodes of the last release, and must replay a
 | **Copy the rules and every record and operation that they reach, and join them by bytes** | Exact by construction. Live types may be renamed, rewritten or deleted | About twice the lines. Old blocks cost more to run, since each record is recoded |
 | Bundle the old release | No source copy | It needs published releases, and a pause for the handover |
 
-The copy is the closure of the rules' imports, in `migrate/v3`. It shares only keys, encodings, rosters and the B+-tree, and `ArchitectureTest` holds that.
+The copy is the closure of the rules' imports, less the 164 methods and constants that no rule reaches: 17,000 lines in `migrate/v3`. It shares only keys, encodings, rosters and the B+-tree, and `ArchitectureTest` holds that.
 
 ## How it is joined
 
@@ -25,7 +25,7 @@ The copy is the closure of the rules' imports, in `migrate/v3`. It shares only k
 ## What the design had missed
 
 **An action that a version cannot read convicts the node that carries it.** Version 3 added no form of action, so this had not come up. A new node in a version 3 network reads the new forms, and would have carried them: the old nodes
-would have convicted it, and the new ones not, which forks the state. So `Rulebook.reads` asks the frozen decoder. It is asked where an action is submitted, where one is forwarded, and where an event is checked.
+would have convicted it, and the new ones not, which forks the state. So `Rulebook.reads` asks the frozen decoder. It is asked where an action is submitted, where one is forwarded, and where an event is checked. An audit judges old evidence by it too.
 A list of old tags would not have done, since new motions and deeds lie inside old operations.
 
 **Forecasts.** `Electorate` had branches for version 1, only so that a client could forecast votes there. They went with `Version1Access`, and the Java library now refuses such a forecast.

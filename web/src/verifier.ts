@@ -168,7 +168,7 @@ export class Verifier {
   /** Whether no block after that one can give the action a position, since its expiry is past or a rescue has ended its history. */
   hasExpired({ expiry, history }: Pick<Action, "expiry" | "history">, { time, height }: Header): boolean {
     const end = this.endOfHistory(history);
-    return (expiry > 0n && time > expiry) || (end !== undefined && height > end.height);
+    return (expiry > 0n && time > expiry) || (end !== undefined && height >= end.height);
   }
 
   #beginningsOfHistories(): Header[] {

@@ -55,7 +55,7 @@ export class Trust {
 
   /** Whether a rescue had ended that history by the block at that height. */
   hasEnded(history, height) {
-    const begun = this.starts.filter((start) => start.height < height).map((start) => start.history);
+    const begun = this.starts.filter((start) => start.height <= height).map((start) => start.history);
     return begun.includes(history) && begun.at(-1) !== history;
   }
 

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.protocol.Version;
 import java.io.File;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,12 +32,17 @@ class OldLibraryTest {
             assertThat(network.succeeds("roster show")).contains("under version " + Version.newest());
 
             Process program = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
                             "--class-path=" + classes + File.pathSeparator + libraries,
                             "../migrate/fixtures/OldProgram.java",
                             network.wallet().network().id().toString(),
                             network.config().api().toString(),
-                            HexFormat.of().formatHex(network.wallet().key("alice").secret().seed()),
+                            HexFormat.of()
+                                    .formatHex(network.wallet()
+                                            .key("alice")
+                                            .secret()
+                                            .seed()),
                             folder.toString())
                     .redirectErrorStream(true)
                     .start();

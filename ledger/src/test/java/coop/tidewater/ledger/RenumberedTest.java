@@ -128,9 +128,7 @@ class RenumberedTest {
                 .as("a later block may have applied it")
                 .isEqualTo(Standing.OPEN);
         assertThat(old.standingOf(after, ledger.lineage())).isEqualTo(Standing.OTHER_HISTORY);
-        assertThat(restart.standingOf(before, ledger.lineage()))
-                .as("a client that is shown it has not been sent the next epoch")
-                .isEqualTo(Standing.OPEN);
+        assertThat(restart.standingOf(before, ledger.lineage())).isEqualTo(Standing.EXPIRED);
         assertThat(present.standingOf(before, ledger.lineage())).isEqualTo(Standing.EXPIRED);
         assertThat(present.standingOf(after, ledger.lineage())).isEqualTo(Standing.OPEN);
     }

@@ -11,8 +11,8 @@ import coop.tidewater.ledger.archive.Gaps;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.Replayer;
-import coop.tidewater.migrate.V1Judge;
 import coop.tidewater.migrate.V1Ledger;
+import coop.tidewater.migrate.VersionedJudge;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.archive.Archiver;
@@ -162,7 +162,7 @@ public final class AuditCommand implements Task {
         Optional<Replayer> founded =
                 foundingState.flatMap(folder -> foundUnlessDamaged(kept.genesis(), folder, scratch));
         try {
-            return Audit.of(kept, founded.map(Audit.Rules.class::cast), new V1Judge());
+            return Audit.of(kept, founded.map(Audit.Rules.class::cast), new VersionedJudge());
         } finally {
             founded.ifPresent(Replayer::close);
         }

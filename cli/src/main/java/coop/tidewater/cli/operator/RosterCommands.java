@@ -14,7 +14,7 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.client.outbox.WholeFile;
-import coop.tidewater.migrate.V1Judge;
+import coop.tidewater.migrate.VersionedJudge;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
@@ -97,7 +97,7 @@ public final class RosterCommands {
         offline.check(file, "evidence", (bytes, network) -> {
             var whole = EvidenceFile.fromBytes(bytes);
             String lie = whole.evidence().isFork() ? "two events for one slot" : "an event that holds a forgery";
-            return "In epoch " + whole.evidence().epoch() + ", " + Words.of(whole.verify(network, new V1Judge()))
+            return "In epoch " + whole.evidence().epoch() + ", " + Words.of(whole.verify(network, new VersionedJudge()))
                     + " signed " + lie + ".";
         });
     }

@@ -93,7 +93,7 @@ public sealed interface Response
         /** What it proves. No final standing depends on the version. */
         public Standing standingOf(Action action, Lineage lineage) {
             BlockHeader block = anchor().header();
-            return Standing.of(action, accountOf(action), block.timeMillis(), lineage.historiesAt(block));
+            return Standing.of(action, accountOf(action), block.timeMillis(), lineage.historiesAfter(block));
         }
 
         /** In words, for one that this node has made or checked. */

@@ -12,13 +12,14 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Proof that a node lied, which anyone can check with the committee of its epoch. Each kind needs the node's own signature
  * on something that an honest node never signs, as long as it knows what it has signed or that it may have forgotten.
  */
 public sealed interface Evidence permits Evidence.Fork, Evidence.Forgery, Version1Evidence {
-    /** Says whether evidence holds, as {@link #holds} does. One that has the first version's decoders can prove more of that version's. */
+    /** Says whether evidence holds, as {@link #holds} does. One that has the decoders of earlier versions can prove more of theirs. */
     interface Judge {
         boolean upholds(Evidence evidence, Committee committee);
     }
@@ -101,10 +102,15 @@ public sealed interface Evidence permits Evidence.Fork, Evidence.Forgery, Versio
 
         @Override
         public boolean holds(Committee committee) {
+            return holds(committee, _ -> true);
+        }
+
+        /** @param isReadable whether the epoch's version had such an action. Without that, an action of a later form passes */
+        public boolean holds(Committee committee, Predicate<byte[]> isReadable) {
             return event.header().epoch().equals(committee.id())
                     && excerpt.isOf(event.header().payloadHash())
                     && openSignature(committee.network()).orElseThrow().holds(committee.roster())
-                    && isForged(committee);
+                    && isForged(committee, isReadable);
         }
 
         @Override
@@ -117,12 +123,17 @@ public sealed interface Evidence permits Evidence.Fork, Evidence.Forgery, Versio
             return new Forgery(new SignedHeader(event.header(), OpenSignature.ZEROS), excerpt);
         }
 
-        private boolean isForged(Committee committee) {
+        private boolean isForged(Committee committee, Predicate<byte[]> isReadable) {
             if (!excerpt.wasWholePost()) {
-                return CheckedItem.of(excerpt.item(), committee) instanceof CheckedItem.Forged;
+                return CheckedItem.of(
+                                excerpt.item(),
+                                committee,
+                                action -> isReadable.test(action.bytes()) && action.verifies(committee.network()))
+                        instanceof CheckedItem.Forged;
             }
             try {
-                return !Action.of(excerpt.item().bytes()).isSigned(committee.network());
+                return !isReadable.test(excerpt.item().bytes())
+                        || !Action.of(excerpt.item().bytes()).isSigned(committee.network());
             } catch (MalformedException malformed) {
                 return true;
             }

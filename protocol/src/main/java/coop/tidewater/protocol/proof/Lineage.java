@@ -197,17 +197,16 @@ public final class Lineage {
         return newest().branch();
     }
 
-    /** As that block shows them. A restart does not count for itself, since whoever is shown it need not know the epoch after it yet. */
-    public Histories historiesAt(BlockHeader block) {
-        return committee(block.epoch()).orElseGet(this::newest).histories();
+    /** As they stand for the actions that follow that block, as far as this lineage has come. */
+    public Histories historiesAfter(BlockHeader block) {
+        return committee(block.nextEpoch()).orElseGet(this::newest).histories();
     }
 
     /** The restart that ended that history, if one of this lineage's did. */
     public Optional<BlockHeader> endOf(HistoryId history) {
         return changes.stream()
                 .map(change -> change.lastBlock().header())
-                .filter(end ->
-                        committee(end.nextEpoch()).orElseThrow().histories().hasEnded(history))
+                .filter(end -> historiesAfter(end).hasEnded(history))
                 .findFirst();
     }
 

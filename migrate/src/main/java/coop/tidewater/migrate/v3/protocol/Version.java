@@ -7,8 +7,4 @@ public final class Version {
     public static final int THIRD = 3;
 
     private Version() {}
-
-    public static int newest() {
-        return THIRD;
-    }
 }

@@ -28,9 +28,6 @@ import java.util.function.LongSupplier;
 
 /** Answers from the ledger's newest certified block. It may wait for the disk, so it runs on a pool. */
 public final class Reads {
-    /** Only a block after the restart proves that it has ended an action's history. */
-    private static final Problem JUST_RESCUED =
-            new Problem(Code.OUTCOME_UNKNOWN, "the network has made no block since its rescue");
 
     private static final System.Logger LOG = System.getLogger(Reads.class.getName());
 
@@ -180,15 +177,11 @@ public final class Reads {
     /** For an action that can no longer take a position: its receipt, or else the proof of that. */
     public Optional<Response> finalWordOn(Action action) {
         // The account is read first: if this action is what used the number, its receipt is then sure to be there.
-        Standing standing = ledger.standing(action);
-        if (!hasUsedNumber(standing)) {
+        if (!hasUsedNumber(ledger.standing(action))) {
             Response.Closed closed = proofOn(action);
             Standing proved = closed.standingOf(action, ledger.lineage());
             if (!hasUsedNumber(proved)) {
-                boolean awaitsABlock = standing == Standing.EXPIRED && proved != standing;
-                return proved == Standing.EXPIRED
-                        ? Optional.of(closed)
-                        : awaitsABlock ? Optional.of(JUST_RESCUED) : Optional.empty();
+                return proved == Standing.EXPIRED ? Optional.of(closed) : Optional.empty();
             }
         }
         boolean isFillingIn = ledger.isFillingIn();

@@ -15,8 +15,6 @@ public final class PaymentPace {
     /** The longest that batches can make a block take. */
     private static final int BURST_MICROS = 500_000;
 
-    public static final int MOST_ROWS_IN_BLOCK = BURST_MICROS / PAYMENT_MICROS;
-
     /** A dozen co-ops can use up a room. So its last part is for co-ops' first batches in the block, and has one for each that can be hostile. */
     private static final int KEPT_ROWS = 101 * RunId.BATCH_ROWS;
 

@@ -27,7 +27,6 @@ import coop.tidewater.migrate.v3.protocol.state.RunRecord;
 import coop.tidewater.migrate.v3.protocol.state.Space;
 import coop.tidewater.migrate.v3.protocol.tree.Sorts;
 import coop.tidewater.protocol.state.Owner;
-import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.tree.Sort;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,16 +46,7 @@ public record Touches(
      * @param key is worked out only to fetch it, since counting must cost little
      * @param following how many of the entries from there on may be read too
      */
-    public record Touch(Owner owner, Supplier<byte[]> key, int following) {
-        public void fetchFrom(OwnerTree tree) {
-            if (following == 0) {
-                var _ = tree.get(key.get());
-            } else {
-                int[] left = {following};
-                tree.scan(key.get(), (_, _) -> left[0]-- > 0);
-            }
-        }
-    }
+    public record Touch(Owner owner, Supplier<byte[]> key, int following) {}
 
     public List<Touch> of(Action action) {
         long signer = action.signer();

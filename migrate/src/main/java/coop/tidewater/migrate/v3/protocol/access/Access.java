@@ -261,16 +261,6 @@ public record Access(
                 : Optional.empty();
     }
 
-    /** Those that are approved, and then those that have votes. */
-    public Stream<RunId> runs() {
-        Stream<Mandate> moved = votes.stream()
-                .flatMap(vote ->
-                        vote.motion() instanceof Motion.Grant(Mandate mandate) ? Stream.of(mandate) : Stream.empty());
-        return Stream.concat(mandates.stream(), moved)
-                .flatMap(mandate ->
-                        mandate instanceof Mandate.ForRun approval ? Stream.of(approval.run()) : Stream.empty());
-    }
-
     /** Whether that key can be revoked: another is left, and a treasury stays one unless its officers say otherwise. */
     boolean canDoWithout(PublicKey key) {
         return keys.contains(key)

@@ -54,14 +54,6 @@ public record Board(boolean areOfficers, List<Trustee> trustees, int quorum, int
                 "the delay is from a second to 90 days, and a treasury has none");
     }
 
-    public static Board ofGuardians(List<Trustee> guardians, int quorum, Duration delay) {
-        return new Board(false, guardians, quorum, Math.clamp(delay.toSeconds(), 0, Integer.MAX_VALUE));
-    }
-
-    public static Board ofOfficers(List<Trustee> officers, int quorum) {
-        return new Board(true, officers, quorum, 0);
-    }
-
     /** Among the trustees, or -1. */
     public int placeOf(long account) {
         return trustees.stream().map(Trustee::account).toList().indexOf(account);

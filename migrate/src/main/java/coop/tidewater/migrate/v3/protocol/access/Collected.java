@@ -6,7 +6,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -72,27 +71,6 @@ public record Collected(long month, List<Long> marks) {
         return unlisted(marksOf(asked).stream(), recipient, names).findAny().isPresent();
     }
 
-    /**
-     * Whether it has settled a rent to that recipient which has ended, and had another name than this.
-     *
-     * @param wasPaid whether the statement shows a payment to that recipient. The marks of earlier versions do not say whom they are to
-     */
-    public boolean hasEndedBesides(String name, long recipient, long asked, Access payer, BooleanSupplier wasPaid) {
-        List<Long> names = Stream.concat(Stream.of(name), payer.monthlies().map(Mandate.Monthly::name))
-                .map(ClaimKey::markOf)
-                .toList();
-        return unlisted(explainedBy(payer).marksOf(asked).stream(), recipient, names)
-                .distinct()
-                .anyMatch(other -> other != OLDER_NAMES || wasPaid.getAsBoolean());
-    }
-
-    /** What {@link #hasBesides} still lacks beside those names' marks. List them only for a name that it {@linkplain #hasName has} not. */
-    public List<Long> namesBesides(long recipient, List<Long> names) {
-        return unlisted(marks.stream().map(mark -> mark & ~EARLIER), recipient, names)
-                .distinct()
-                .toList();
-    }
-
     /** The beginning of each name's mark, filled up with zeros. */
     private static Stream<Long> unlisted(Stream<Long> marks, long recipient, List<Long> names) {
         return marks.filter(mark -> recipientOf(mark) < 0
@@ -100,11 +78,6 @@ public record Collected(long month, List<Long> marks) {
                         : recipientOf(mark) == recipient
                                 && names.stream().noneMatch(name -> mark == markOf(name, recipient)))
                 .map(mark -> recipientOf(mark) < 0 ? OLDER_NAMES : mark << (Long.SIZE - HASH_BITS));
-    }
-
-    /** In either month. */
-    public boolean hasName(String name, long recipient) {
-        return marks.stream().anyMatch(mark -> isOf(mark & ~EARLIER, name, recipient));
     }
 
     public boolean hasRoomIn(long settled) {

@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 
 /**
  * Leave to make payments that are fixed or bounded beforehand, or to quit the co-op. It belongs to the
@@ -127,18 +126,8 @@ public sealed interface Mandate {
             return nextMonth <= month;
         }
 
-        /** The month that a transfer on its terms pays. */
-        public OptionalLong firstDueAt(long timeMillis) {
-            return Months.openAt(timeMillis).filter(this::isDueIn).findFirst();
-        }
-
         public Monthly notBefore(long month) {
             return new Monthly(key, name, recipient, amount, Math.max(nextMonth, month), held);
-        }
-
-        /** What the owner grants with that key, so that a held mandate goes on. */
-        public Monthly confirmedBy(PublicKey owners) {
-            return new Monthly(owners, name, recipient, amount, nextMonth);
         }
 
         public Monthly onHold() {

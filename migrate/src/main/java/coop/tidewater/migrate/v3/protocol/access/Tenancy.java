@@ -12,9 +12,6 @@ import java.util.List;
  * @param hasBegun false if the month before the next was not paid, since it was not yet due
  */
 public record Tenancy(String name, long amount, long nextMonth, boolean held, boolean hasBegun) {
-    public boolean isDueIn(long month) {
-        return nextMonth <= month;
-    }
 
     public static List<Tenancy> decodeAll(Decoder from) {
         return from.list(
@@ -30,11 +27,6 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
                         .varint(rent.nextMonth)
                         .flag(rent.held)
                         .flag(rent.hasBegun));
-    }
-
-    /** Those that this account pays to that one. */
-    public static List<Tenancy> of(Account payer, long recipient) {
-        return of(payer, recipient, Version.newest());
     }
 
     /** As that version of the protocol writes them. */

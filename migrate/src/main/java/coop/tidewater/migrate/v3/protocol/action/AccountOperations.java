@@ -40,7 +40,6 @@ public sealed interface AccountOperations permits Operation {
     record OfferAccount(NewKey newKey, long lifeSeconds, OptionalLong account) implements OpensAccount {
         static final Kind KIND = new Kind(80, OfferAccount::decode, Funding.BUSINESS, Retry.LASTS, Creates.ACCOUNT);
 
-        public static final Duration USUAL_LIFE = Duration.ofDays(14);
         private static final Duration MAX_LIFE = Duration.ofDays(90);
 
         public OfferAccount {

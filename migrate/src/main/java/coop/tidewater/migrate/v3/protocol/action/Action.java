@@ -3,21 +3,12 @@ package coop.tidewater.migrate.v3.protocol.action;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.migrate.v3.protocol.state.Post;
-import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
-import coop.tidewater.protocol.crypto.SignedMessage;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Something that a member asks for, signed. It carries its public key, so whether the signature holds depends on its
@@ -31,7 +22,6 @@ public final class Action implements Transaction {
     public static final long NO_EXPIRY = 0;
     public static final long MAX_NUMBER = (1L << 62) - 1;
 
-    private static final String DOMAIN = "commons/action/1";
     private static final int NETWORK_TAG_BYTES = 4;
 
     private final byte[] bytes;
@@ -72,33 +62,6 @@ public final class Action implements Transaction {
         return out.raw(bytes, bytes.length - Signature.BYTES, Signature.BYTES).toBytes();
     }
 
-    public static Action sign(Hash network, long signer, SigningKey key, long number, Operation operation) {
-        return sign(network, signer, key, number, NO_EXPIRY, operation);
-    }
-
-    public static Action sign(
-            Hash network, long signer, SigningKey key, long number, long expiryMillis, Operation operation) {
-        return create(network, signer, key.publicKey(), number, expiryMillis, operation, key::sign);
-    }
-
-    /** For a key that is kept elsewhere: {@code sign} is given the message. */
-    public static Action create(
-            Hash network,
-            long signer,
-            PublicKey key,
-            long number,
-            long expiryMillis,
-            Operation operation,
-            Function<byte[], Signature> sign) {
-        var out = new Encoder().octet(VERSION).raw(network.bytes(), 0, NETWORK_TAG_BYTES);
-        key.encode(out.varint(signer));
-        var signed = new Encoder().raw(out.varint(number).varint(expiryMillis).buffer(), 0, out.size());
-        (operation instanceof Operation.WithPost whole ? whole.bare() : operation).encode(signed);
-        operation.encode(out);
-        sign.apply(message(network, signed.buffer(), signed.size())).encode(out);
-        return of(out.toBytes());
-    }
-
     /**
      * The highest number that may be used at this block time. It rises by a quarter of a billion a second, so that not
      * even a thief can use an account's highest numbers and leave its owner none.
@@ -110,29 +73,6 @@ public final class Action implements Transaction {
     /** Reads an action and keeps the array. It checks the form, not the signature. */
     public static Action of(byte[] bytes) {
         return new Action(bytes);
-    }
-
-    /** Reads an action behind its length. */
-    public static Action decode(Decoder in) {
-        return of(in.bytes(Item.MAX_BYTES));
-    }
-
-    public void encode(Encoder out) {
-        out.bytes(bytes);
-    }
-
-    /** Whether it names this network. The tag is only there for a clear error; the signature covers the whole id. */
-    public boolean isFor(Hash network) {
-        return ByteBuffer.wrap(bytes).getInt(1) == (int) (network.first() >>> Integer.SIZE);
-    }
-
-    /** Whether it may be put in an event: it is signed, and nobody has stripped a post of its body. */
-    public boolean verifies(Hash network) {
-        return !lacksItsBody() && isSigned(network);
-    }
-
-    public boolean lacksItsBody() {
-        return operation instanceof Operation.WithPost carrier && carrier.post().isBare();
     }
 
     /** As a block holds it: a post without its body. Not a copy: never change it. */
@@ -148,61 +88,6 @@ public final class Action implements Transaction {
                         + Post.SALT_BYTES
                         + carrier.post().textBytes()
                 : bytes.length;
-    }
-
-    /** Whether its signature holds, and so does that of any new key in it. */
-    public boolean isSigned(Hash network) {
-        return isFor(network) && signedMessage(network).holds() && provesAnyNewKey();
-    }
-
-    /** For each, whether it {@link #isSigned}. */
-    public static boolean[] areSigned(List<Action> actions, Hash network, Ed25519Verifier verifier) {
-        var messages = new ArrayList<SignedMessage>(actions.size());
-        actions.forEach(action -> messages.add(action.signedMessage(network)));
-        boolean[] verdicts = verifier.verify(messages);
-        for (int index = 0; index < verdicts.length; index++) {
-            Action action = actions.get(index);
-            verdicts[index] = verdicts[index] && action.isFor(network) && action.provesAnyNewKey();
-        }
-        return verdicts;
-    }
-
-    /** For each, whether it {@link #verifies}. */
-    public static boolean[] verifyAll(List<Action> actions, Hash network, Ed25519Verifier verifier) {
-        boolean[] verdicts = areSigned(actions, network, verifier);
-        for (int index = 0; index < verdicts.length; index++) {
-            verdicts[index] &= !actions.get(index).lacksItsBody();
-        }
-        return verdicts;
-    }
-
-    /** Pulls these into the processor's cache, all at once. They were mostly read on another thread, some rounds ago. */
-    public static void prefetch(List<Action> actions) {
-        long sum = 0;
-        for (int index = 0; index < actions.size(); index++) {
-            Action action = actions.get(index);
-            byte[] bare = action.bareBytes;
-            sum += action.id.fourth() + bare[Signature.BYTES] + bare[bare.length - 1];
-        }
-        if (sum == Long.MIN_VALUE) {
-            Thread.onSpinWait(); // So that the compiler cannot drop the reads.
-        }
-    }
-
-    private SignedMessage signedMessage(Hash network) {
-        int signedBytes = bareBytes.length - Signature.BYTES;
-        var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
-        return new SignedMessage(key, message(network, bareBytes, signedBytes), signature);
-    }
-
-    private boolean provesAnyNewKey() {
-        return !(operation instanceof Operation.WithNewKey bringing) || bringing.provesPossession(signer);
-    }
-
-    private static byte[] message(Hash network, byte[] content, int length) {
-        var out = new Encoder(1 + DOMAIN.length() + Hash.BYTES + length).text(DOMAIN);
-        network.encode(out);
-        return out.raw(content, 0, length).toBytes();
     }
 
     /** The hash of all of its {@linkplain #bareBytes() bare} bytes, signature included. */
@@ -245,10 +130,6 @@ public final class Action implements Transaction {
     @Override
     public byte[] bytes() {
         return bytes;
-    }
-
-    public Item toItem() {
-        return new Item(bytes);
     }
 
     @Override

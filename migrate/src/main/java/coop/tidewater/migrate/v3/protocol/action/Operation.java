@@ -43,10 +43,6 @@ public sealed interface Operation
     record Credit(long payer, long recipient, long amount, String reference) {
         /** The payer of credits that are new. */
         public static final long NOBODY = -1;
-
-        public boolean isIssued() {
-            return payer == NOBODY;
-        }
     }
 
     /** A change to who may act for an account, or to what it has agreed to pay. */

@@ -1,10 +1,6 @@
 package coop.tidewater.migrate.v3.protocol.action;
 
-import static coop.tidewater.protocol.wire.MalformedException.require;
 
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Merkle;
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Collections;
 import java.util.List;
@@ -13,7 +9,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * What came of an action that took a position.
@@ -35,9 +30,6 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
     /** Before a salt and the rest. */
     private static final int SALTED = 0x81;
 
-    /** A batch's, which says only that its rows have salts. Theirs are negative. */
-    private static final long OF_A_BATCH = 1;
-
     public Outcome(Verdict verdict, OptionalLong created) {
         this(verdict, created, Collections.emptySortedMap(), 0);
     }
@@ -49,38 +41,9 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
                         Verdict.DONE, OptionalLong.empty(), Collections.unmodifiableSortedMap(new TreeMap<>(rows)), 0);
     }
 
-    /** For rows that were paid already. */
-    public static Outcome skipping(List<Integer> rows) {
-        return skipping(rows.stream().collect(Collectors.toMap(row -> row, _ -> Verdict.ALREADY_PAID)));
-    }
-
     /** The places, ascending, of the rows that a batch left out. */
     public List<Integer> skippedRows() {
         return List.copyOf(skipped.keySet());
-    }
-
-    /** That of one row of the batch that succeeded with this one. */
-    public Outcome ofRow(int place, Hash batchId) {
-        Outcome plain = of(skipped.getOrDefault(place, Verdict.DONE));
-        if (salt == 0) {
-            return plain;
-        }
-        var seed = new Encoder(Hash.BYTES + 2);
-        batchId.encode(seed);
-        return plain.with(Hash.of(seed.varint(place)).first() | Long.MIN_VALUE);
-    }
-
-    /** For a batch that was done. Version 1's rows have no salts. */
-    public Outcome withSaltedRows() {
-        return with(OF_A_BATCH);
-    }
-
-    public boolean isOfASaltedRow() {
-        return salt < 0;
-    }
-
-    private Outcome with(long newSalt) {
-        return new Outcome(verdict, created, skipped, newSalt);
     }
 
     @Override
@@ -106,48 +69,6 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
 
     public boolean succeeded() {
         return verdict == Verdict.DONE;
-    }
-
-    /** The leaf that stands for an action with this outcome under a block's actions root. */
-    public Hash leafHash(Hash actionId) {
-        var out = new Encoder(Hash.BYTES + 10);
-        encodeLeaf(actionId, out);
-        return Merkle.leafHash(out);
-    }
-
-    public void encodeLeaf(Hash actionId, Encoder out) {
-        actionId.encode(out);
-        encode(out);
-    }
-
-    public static Outcome decode(Decoder in) {
-        int code = in.octet();
-        if (code != SALTED) {
-            return decode(code, in);
-        }
-        long salt = in.fixed64();
-        require(salt < 0 || salt == OF_A_BATCH, "a salt is neither a row's nor a batch's");
-        return decode(in.octet(), in).with(salt);
-    }
-
-    private static Outcome decode(int code, Decoder in) {
-        if (code == DONE_BUT_FOR_ROWS || code == DONE_BUT_FOR_REFUSED_ROWS) {
-            List<Integer> rows = in.list(RunId.BATCH_ROWS, from -> from.varint(RunId.BATCH_ROWS - 1));
-            require(
-                    !rows.isEmpty()
-                            && rows.equals(rows.stream().sorted().distinct().toList()),
-                    "skipped rows do not ascend");
-            var why = new TreeMap<Integer, Verdict>();
-            rows.forEach(row -> why.put(row, code == DONE_BUT_FOR_ROWS ? Verdict.ALREADY_PAID : Verdict.decode(in)));
-            Outcome outcome = skipping(why);
-            require(
-                    !why.containsValue(Verdict.DONE) && outcome.hasRefusedRows() == (code == DONE_BUT_FOR_REFUSED_ROWS),
-                    "skipped rows have the wrong verdicts");
-            return outcome;
-        }
-        Verdict verdict = Verdict.ofCode(code);
-        long created = in.varint();
-        return new Outcome(verdict, created == 0 ? OptionalLong.empty() : OptionalLong.of(created - 1));
     }
 
     private boolean hasRefusedRows() {

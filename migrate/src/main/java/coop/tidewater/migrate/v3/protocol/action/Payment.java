@@ -36,11 +36,6 @@ public record Payment(long payer, String run, int row, long recipient, long amou
         return reference;
     }
 
-    static Payment decode(Decoder in) {
-        in.skip(1);
-        return new Payment(in.varint(), in.text(RunId.MAX_NAME_BYTES), in.varint(RunId.MAX_ROWS), decodeRow(in));
-    }
-
     /** No amount is 0, so a 0 in its place says that the amount and a reference follow. */
     static Operation.Transfer decodeRow(Decoder in) {
         long recipient = in.varint();

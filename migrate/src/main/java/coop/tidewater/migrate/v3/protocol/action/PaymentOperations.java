@@ -41,11 +41,6 @@ public sealed interface PaymentOperations permits Operation {
             return new PayRequest(in.varint(), in.varint(), in.text(Transfer.MAX_REFERENCE_BYTES), in.varint());
         }
 
-        /** With its signer's word that the statement shows no payment of it under version 1. Only version 3 takes that. */
-        public PayRequest asSearched() {
-            return new PayRequest(recipient, amount, reference, madeSecond + SEARCHED);
-        }
-
         /** As it was asked for, without {@linkplain #asSearched that word}. */
         public PayRequest asAsked() {
             return isSearched() ? new PayRequest(recipient, amount, reference, madeSecond - SEARCHED) : this;
@@ -255,11 +250,6 @@ public sealed interface PaymentOperations permits Operation {
                 }
             }
             return OptionalLong.of(sum);
-        }
-
-        /** @param place within this batch */
-        public Payment payment(long payer, int place) {
-            return new Payment(payer, run.name(), index * RunId.BATCH_ROWS + place, rows.get(place));
         }
 
         private static PayBatch decode(Decoder in) {

@@ -1,10 +1,6 @@
 package coop.tidewater.migrate.v3.protocol.action;
 
-import static coop.tidewater.protocol.wire.MalformedException.require;
 
-import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.protocol.roster.Seat;
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 
@@ -20,24 +16,6 @@ public record Ruling(long height, List<Integer> convicted, List<Integer> suspend
     /** Ends an epoch that could not go on. No order yields it: only operators' signatures make it a block. */
     public static Ruling restart(long height) {
         return new Ruling(height, List.of(), List.of());
-    }
-
-    /** Gives a position to a block that has only put delays off. Such a block ends no epoch, which tells it from a restart. */
-    public static Ruling stall(long height) {
-        return new Ruling(height, List.of(), List.of());
-    }
-
-    public boolean namesNobody() {
-        return convicted.isEmpty() && suspended.isEmpty();
-    }
-
-    public static Ruling decode(Decoder in) {
-        require(in.octet() == KIND, "that is no ruling");
-        return new Ruling(in.varint(), decodeSeats(in), decodeSeats(in));
-    }
-
-    private static List<Integer> decodeSeats(Decoder in) {
-        return in.list(Roster.MAX_SEATS, seats -> seats.varint(Seat.MAX_ID));
     }
 
     @Override

@@ -13,7 +13,6 @@ import coop.tidewater.migrate.v3.protocol.state.Space;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 
@@ -206,43 +205,12 @@ public sealed interface SpaceOperations permits Operation {
         static final Kind SEALED =
                 new Kind(82, in -> decode(Optional.of(Seal.decode(in)), in), Funding.POST, Retry.ADDS, Creates.POST);
 
-        private static final SecureRandom SALTS = new SecureRandom();
-
         public Publish {
             require(textBytes >= 1 && textBytes <= Post.MAX_TEXT_BYTES, "a post has from 1 byte to 16 KiB");
         }
 
         public Publish(long space, int textBytes, Hash bodyHash, byte[] body) {
             this(space, textBytes, bodyHash, body, Optional.empty());
-        }
-
-        /** It encrypts nothing: the client's {@code ClosedSpace} does. */
-        public Publish under(Seal given) {
-            return new Publish(space, textBytes, bodyHash, body, Optional.of(given));
-        }
-
-        /** With a new random salt. */
-        public static Publish of(long space, byte[] text) {
-            byte[] body = unsaltedBody(text);
-            var salt = new byte[Post.SALT_BYTES];
-            SALTS.nextBytes(salt);
-            System.arraycopy(salt, 0, body, 0, salt.length);
-            return ofBody(space, body);
-        }
-
-        /** For where the same text must give the same bytes. Once it is erased, it can still be guessed. */
-        public static Publish unsalted(long space, byte[] text) {
-            return ofBody(space, unsaltedBody(text));
-        }
-
-        public static byte[] unsaltedBody(byte[] text) {
-            var body = new byte[Post.SALT_BYTES + text.length];
-            System.arraycopy(text, 0, body, Post.SALT_BYTES, text.length);
-            return body;
-        }
-
-        public static Publish ofBody(long space, byte[] body) {
-            return new Publish(space, body.length - Post.SALT_BYTES, Hash.of(body), body);
         }
 
         public boolean isBare() {

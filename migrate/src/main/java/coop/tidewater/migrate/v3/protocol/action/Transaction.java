@@ -1,7 +1,6 @@
 package coop.tidewater.migrate.v3.protocol.action;
 
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.wire.Decoder;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -46,13 +45,5 @@ public sealed interface Transaction permits Action, Payment, Ruling {
                 ? Optional.of(
                         offer.creditBetween(action.signer(), outcome.created().orElseThrow()))
                 : credit();
-    }
-
-    static Transaction of(byte[] bytes) {
-        return switch (new Decoder(bytes).octet()) {
-            case Ruling.KIND -> Decoder.whole(bytes, Ruling::decode);
-            case Payment.KIND -> Decoder.whole(bytes, Payment::decode);
-            default -> Action.of(bytes);
-        };
     }
 }

@@ -1,11 +1,6 @@
 package coop.tidewater.migrate.v3.protocol.action;
 
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Whether the rules let an action do what it asked. A refused action uses up its number and changes nothing else, unless it is {@link #APPROVED} or {@link #PAYER_SHORT}. */
 public enum Verdict {
@@ -106,35 +101,12 @@ public enum Verdict {
     /** Since version 3. */
     CANNOT_TELL(107, "the ledger cannot tell whether that is paid already; see the statement");
 
-    private static final Map<Integer, Verdict> BY_CODE =
-            Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));
-
     private final int code;
     private final String reason;
 
     Verdict(int code, String reason) {
         this.code = code;
         this.reason = reason;
-    }
-
-    public int code() {
-        return code;
-    }
-
-    public String reason() {
-        return reason;
-    }
-
-    public static Verdict decode(Decoder in) {
-        return ofCode(in.octet());
-    }
-
-    static Verdict ofCode(int code) {
-        Verdict verdict = BY_CODE.get(code);
-        if (verdict == null) {
-            throw new MalformedException("an outcome has an unknown verdict");
-        }
-        return verdict;
     }
 
     public void encode(Encoder out) {

@@ -9,7 +9,6 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 
 /**
  * Makes a few writes and at most one payment, all or none. It creates the version that its puts get. The history keeps its keys and values for good.
@@ -47,13 +46,6 @@ public record WriteRecords(long space, List<RecordWrite> writes, Optional<Fee> f
                 .filter(RecordWrite.Put.class::isInstance)
                 .map(RecordWrite.Put.class::cast)
                 .toList();
-    }
-
-    public WriteRecords withValues(Function<RecordWrite.Put, byte[]> valueOf, long sealedTurn) {
-        List<RecordWrite> changed = writes.stream()
-                .map(write -> write instanceof RecordWrite.Put put ? put.with(valueOf.apply(put)) : write)
-                .toList();
-        return new WriteRecords(space, changed, fee, OptionalLong.of(sealedTurn));
     }
 
     @Override

@@ -51,28 +51,6 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
                 "an invoice needs a name of at most 64 bytes, by which it is paid");
     }
 
-    /** @param debtor or {@link ClaimKey#ANYBODY} */
-    public static ClaimChange bill(long debtor, String name, long amount, long dueDay) {
-        return new ClaimChange(Deed.BILL, debtor, name, ClaimKey.INVOICE, amount, dueDay);
-    }
-
-    public static ClaimChange accept(long creditor, String name, long amount) {
-        return new ClaimChange(Deed.ACCEPT, creditor, name, ClaimKey.INVOICE, amount, 0);
-    }
-
-    public static ClaimChange decline(long creditor, String name, long amount) {
-        return new ClaimChange(Deed.DECLINE, creditor, name, ClaimKey.INVOICE, amount, 0);
-    }
-
-    public static ClaimChange forgive(long debtor, String name, long slot, long inAll) {
-        return new ClaimChange(Deed.FORGIVE, debtor, name, slot, inAll, 0);
-    }
-
-    /** The signer then owes so much, of what that customer's invoice has been paid. */
-    public static ClaimChange refund(long customer, String invoice, long inAll) {
-        return new ClaimChange(Deed.REFUND, customer, invoice, ClaimKey.REFUND, inAll, 0);
-    }
-
     /** In the tree of whoever makes the change. */
     public ClaimKey key() {
         return ClaimKey.of(party, name, slot);

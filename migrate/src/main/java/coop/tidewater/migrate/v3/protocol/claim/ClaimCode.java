@@ -27,8 +27,4 @@ public record ClaimCode(long debtor, int secret) {
     public static int secretOf(Hash actionId) {
         return 1 + (int) ((Hash.of(actionId.bytes()).first() >>> Integer.SIZE) % MAX_SECRET);
     }
-
-    public long asMade() {
-        return LEAST + ((long) secret << Integer.SIZE) + debtor + 1;
-    }
 }

@@ -52,10 +52,6 @@ public record ClaimKey(long party, long mark, long slot) implements Comparable<C
         return slot - FIRST_MONTH;
     }
 
-    public String kindName() {
-        return isOfRent() ? "rent" : slot == INVOICE ? "invoice" : "refund";
-    }
-
     public ClaimKey withSlot(long other) {
         return new ClaimKey(party, mark, other);
     }

@@ -4,13 +4,10 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.migrate.v3.protocol.state.Ranges;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.event.Item;
-import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.util.Optional;
 
 /**
  * A seat's word on a period. It counts only in that seat's own event, which is signed already, and in the epoch that its item names.
@@ -18,11 +15,6 @@ import java.util.Optional;
  * @param edition the height at which the edition opened. A hold of the sealed one counts whatever this is
  */
 public record Hold(int seat, long period, long edition, Claim claim) {
-    /** The first byte of its {@link Item}. */
-    public static final int ITEM_KIND = 0xF1;
-
-    public static final int MAX_PER_EVENT = 64;
-    public static final int MAX_PER_BLOCK = 1024;
 
     /**
      * The seat has synced its shard of the contents with that digest, and read it back. Or else it cannot code them, for lack of texts.
@@ -74,34 +66,7 @@ public record Hold(int seat, long period, long edition, Claim claim) {
         }
     }
 
-    public static boolean isOne(Item item) {
-        return item.bytes().length > 0 && (item.bytes()[0] & 0xff) == ITEM_KIND;
-    }
-
-    /** It ends in its own hash, since items are told apart by their ends. */
-    public Item toItem(EpochId epoch) {
-        var out = new Encoder().octet(ITEM_KIND);
-        epoch.encode(out);
-        encode(out);
-        Hash.of(out).encode(out);
-        return new Item(out.toBytes());
-    }
-
-    /** Empty if it is for another epoch. */
-    public static Optional<Hold> fromItem(Item item, EpochId epoch) {
-        var in = new Decoder(item.bytes());
-        in.skip(1);
-        EpochId named = EpochId.decode(in);
-        Hold hold = decode(in);
-        require(hold.toItem(named).equals(item), "a hold does not end in its hash");
-        return Optional.of(hold).filter(_ -> named.equals(epoch));
-    }
-
     public static Hold decode(Decoder in) {
         return new Hold(in.varint(Seat.MAX_ID), in.varint(), in.varint(), Claim.decode(in));
-    }
-
-    public void encode(Encoder out) {
-        claim.encode(out.varint(seat).varint(period).varint(edition));
     }
 }

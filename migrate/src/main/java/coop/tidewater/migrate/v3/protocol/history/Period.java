@@ -3,7 +3,6 @@ package coop.tidewater.migrate.v3.protocol.history;
 import coop.tidewater.migrate.v3.protocol.state.Ranges;
 import coop.tidewater.migrate.v3.protocol.state.Reach;
 import coop.tidewater.migrate.v3.protocol.state.StateRecord;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
@@ -35,10 +34,6 @@ public record Period(Span span, Optional<Seal> seal, Optional<Edition> open, lon
         /** The empty span that ends there. */
         public static Span at(Reach end) {
             return new Span(end, end, end.height(), end.height(), 0);
-        }
-
-        public boolean hasBlocks() {
-            return through.height() > after.height();
         }
 
         public boolean hasLines() {
@@ -84,10 +79,6 @@ public record Period(Span span, Optional<Seal> seal, Optional<Edition> open, lon
         /** By more seats than can be lying. Then it is coded anew, from whole copies. */
         public boolean isDoubtedIn(Roster roster) {
             return seated(doubters, roster) > roster.tolerated();
-        }
-
-        public Hash digest() {
-            return claim.digest();
         }
 
         /** If so, the rescue may have given up a later seal, for which the seats have deleted this edition. */
@@ -218,17 +209,8 @@ public record Period(Span span, Optional<Seal> seal, Optional<Edition> open, lon
         return new Period(span, Optional.of(changed), open, dueMillis, failures);
     }
 
-    public boolean isDoubtedIn(Roster roster) {
-        return seal.filter(held -> held.isDoubtedIn(roster)).isPresent();
-    }
-
     public boolean isDueBy(long timeMillis) {
         return dueMillis != NOT_DUE && dueMillis <= timeMillis;
-    }
-
-    /** It has never been sealed, and after a vote to release nobody tries any more. */
-    public boolean isLetGo() {
-        return seal.isEmpty() && open.isEmpty() && failures > 0 && dueMillis == NOT_DUE;
     }
 
     public Period dueAt(long timeMillis) {

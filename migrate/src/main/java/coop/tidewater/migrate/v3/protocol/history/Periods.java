@@ -10,9 +10,6 @@ import java.util.function.ToLongFunction;
 public record Periods(Sealing sealing, LongFunction<Period> records) {
     public static final int MAX_SETTLED_PER_BLOCK = 256;
 
-    /** Periods are sealed nearly in order, so a longer run of unsealed ones is the end of those that are sealed. */
-    private static final int MAX_UNSEALED_RUN = 2 * Sealing.MAX_OPEN;
-
     public Period get(long number) {
         return records.apply(number);
     }
@@ -41,18 +38,9 @@ public record Periods(Sealing sealing, LongFunction<Period> records) {
         return end <= sealing.periods();
     }
 
-    public OptionalLong withBlock(long height) {
-        return with(
-                height, span -> span.after().height(), span -> span.through().height());
-    }
-
     public OptionalLong withPage(long page) {
         return with(
                 page + 1, span -> span.after().pages(), span -> span.through().pages());
-    }
-
-    public OptionalLong withLinesOf(long height) {
-        return with(height, Period.Span::linesAfter, Period.Span::linesThrough);
     }
 
     private OptionalLong with(long sought, ToLongFunction<Period.Span> after, ToLongFunction<Period.Span> through) {
@@ -68,44 +56,5 @@ public record Periods(Sealing sealing, LongFunction<Period> records) {
         return low < sealing.periods() && after.applyAsLong(get(low).span()) < sought
                 ? OptionalLong.of(low)
                 : OptionalLong.empty();
-    }
-
-    /** The first sealed one that reaches the position. Only a seal tells a period's positions. */
-    public OptionalLong reaching(long position) {
-        OptionalLong imported = reaching(position, 0, sealing.imports().next());
-        return imported.isPresent()
-                ? imported
-                : reaching(position, sealing.imports().end(), sealing.fresh().next());
-    }
-
-    private OptionalLong reaching(long position, long first, long end) {
-        OptionalLong found = OptionalLong.empty();
-        for (long low = first, high = end; low < high; ) {
-            long middle = (low + high) >>> 1;
-            long sealed = sealedBlocksFrom(middle);
-            if (sealed >= high) {
-                high = middle;
-            } else if (get(sealed).seal().orElseThrow().claim().position() < position) {
-                low = sealed + 1;
-            } else {
-                found = OptionalLong.of(sealed);
-                high = middle;
-            }
-        }
-        return found;
-    }
-
-    private long sealedBlocksFrom(long first) {
-        long number = first;
-        for (int passed = 0; passed < MAX_UNSEALED_RUN && number < sealing.periods(); passed++) {
-            Period period = get(number);
-            if (period.span().hasBlocks() && period.seal().isPresent()) {
-                return number;
-            }
-            number = period.span().hasBlocks()
-                    ? number + 1
-                    : withBlock(period.span().through().height() + 1).orElse(Long.MAX_VALUE);
-        }
-        return Long.MAX_VALUE;
     }
 }

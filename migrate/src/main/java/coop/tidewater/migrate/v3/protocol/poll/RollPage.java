@@ -4,7 +4,6 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Says which of 512 consecutive accounts are on a roll. */
 public record RollPage(BitSet places) {
@@ -28,10 +27,6 @@ public record RollPage(BitSet places) {
         var more = (BitSet) places.clone();
         accounts.forEach(account -> more.set(placeOf(account)));
         return new RollPage(more);
-    }
-
-    public Stream<Long> accounts(PollKey key) {
-        return places.stream().mapToObj(place -> key.account() + place);
     }
 
     private static int placeOf(long account) {

@@ -25,18 +25,6 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal, L
             new Limit(128 * MIB, 0),
             new Limit(384 * MIB, 0));
 
-    /** The founders divide this by membership. It follows from the nodes' memory and disk, and the expected load (docs/OPERATING.md). */
-    private static final Budget DIVIDED = new Budget(
-            1,
-            new Limit(40 * GIB, 0),
-            new Limit(64 * GIB, 6 * GIB),
-            new Limit(32 * GIB, 6 * GIB),
-            new Limit(32 * GIB, 0),
-            new Limit(150 * GIB, 0));
-
-    /** A larger federation needs as much for each member, so its budgets for the state grow with it. */
-    private static final long MOST_SHARING_THE_STATE = 2_000_000;
-
     private static final Limit ACCOUNT_PERSONAL = new Limit(4 * MIB, 128 * KIB);
     private static final Limit ACCOUNT_FAILURES = new Limit(MIB, 32 * KIB);
     private static final Limit ACCOUNT_RESERVE = new Limit(8 * KIB, 64);
@@ -47,23 +35,6 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal, L
         require(
                 Stream.of(memory, posts, history).allMatch(room -> room.refillBytesPerHour() == 0),
                 "room in memory and on disk does not refill");
-    }
-
-    /** For a co-op with so many of all the founding members. */
-    public static Budget founding(int members, long allMembers) {
-        return new Budget(
-                Math.max(1, members),
-                share(BASE.memory, DIVIDED.memory, members, Math.min(allMembers, MOST_SHARING_THE_STATE)),
-                share(BASE.business, DIVIDED.business, members, allMembers),
-                share(BASE.personal, DIVIDED.personal, members, allMembers),
-                share(BASE.posts, DIVIDED.posts, members, allMembers),
-                share(BASE.history, DIVIDED.history, members, allMembers));
-    }
-
-    private static Limit share(Limit base, Limit divided, long members, long allMembers) {
-        return new Limit(
-                base.bytes() + divided.bytes() / allMembers * members,
-                base.refillBytesPerHour() + divided.refillBytesPerHour() / allMembers * members);
     }
 
     public Budget withMemoryBytes(long bytes) {
@@ -79,14 +50,6 @@ public record Budget(int weight, Limit memory, Limit business, Limit personal, L
                 quota == Quota.PERSONAL ? personal.scaled(percent) : personal,
                 quota == Quota.POSTS ? posts.scaled(percent) : posts,
                 quota == Quota.HISTORY ? history.scaled(percent) : history);
-    }
-
-    public Budget withAllowances(Limit forBusiness, Limit forPersonal) {
-        return new Budget(weight, memory, forBusiness, forPersonal, posts, history);
-    }
-
-    public Budget withDiskBytes(long postBytes, long historyBytes) {
-        return new Budget(weight, memory, business, personal, new Limit(postBytes, 0), new Limit(historyBytes, 0));
     }
 
     public Limit ofCoop(Quota quota) {

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v3.protocol.quota;
 
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
 /**
@@ -10,9 +9,6 @@ import coop.tidewater.protocol.wire.Encoder;
  * @param retryAfterSeconds when there will be room again, unless others take it; 0 if waiting does not help
  */
 public record OverQuota(Quota quota, boolean isCoops, long retryAfterSeconds) {
-    public static OverQuota decode(Decoder in) {
-        return new OverQuota(in.choice(Quota.values()), in.flag(), in.varint());
-    }
 
     public void encode(Encoder out) {
         out.choice(quota).flag(isCoops).varint(retryAfterSeconds);

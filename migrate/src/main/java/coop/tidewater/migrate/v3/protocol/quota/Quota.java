@@ -1,7 +1,6 @@
 package coop.tidewater.migrate.v3.protocol.quota;
 
 import java.util.List;
-import java.util.Locale;
 
 /** The things that are rationed, all in bytes. Those between the first and the last two are allowances, which refill. */
 public enum Quota {
@@ -23,7 +22,6 @@ public enum Quota {
     /** Those that a {@link Usage} counts. */
     public static final List<Quota> OF_ACCOUNT = List.of(MEMORY, BUSINESS, PERSONAL, FAILURES, RESERVE);
 
-    public static final List<Quota> OF_COOP = List.of(MEMORY, BUSINESS, PERSONAL, FAILURES, POSTS, HISTORY);
     /** Those that a co-op has too. */
     public static final List<Quota> SHARED = List.of(MEMORY, BUSINESS, PERSONAL, FAILURES);
 
@@ -35,9 +33,5 @@ public enum Quota {
 
     public String title() {
         return title;
-    }
-
-    public String slug() {
-        return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -48,10 +48,6 @@ public sealed interface RecordWrite {
             this(key, expected, new SpaceRecord.Content(value, SpaceRecord.Content.NEVER, false));
         }
 
-        public Put with(byte[] value) {
-            return new Put(key, expected, content.with(value));
-        }
-
         /** Its key, up to the last slash. */
         public String folder() {
             return key.substring(0, key.lastIndexOf('/') + 1);

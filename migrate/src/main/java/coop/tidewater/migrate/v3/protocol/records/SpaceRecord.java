@@ -35,10 +35,6 @@ public record SpaceRecord(long version, long owner, Optional<Fee> fee, int puts,
             return expiresMillis == NEVER || timeMillis < expiresMillis;
         }
 
-        public Content with(byte[] other) {
-            return new Content(other, expiresMillis, isShared);
-        }
-
         @Override
         public boolean equals(Object other) {
             return other instanceof Content content

@@ -3,7 +3,6 @@ package coop.tidewater.migrate.v3.protocol.state;
 import coop.tidewater.migrate.v3.protocol.access.Access;
 import coop.tidewater.migrate.v3.protocol.access.Collected;
 import coop.tidewater.migrate.v3.protocol.quota.Usage;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.tree.TreeRoot;
@@ -147,28 +146,6 @@ public record Account(
         return new Decoder(key.bytes()).fixed64();
     }
 
-    /** What the account is found by that this key opened in this co-op. */
-    public static long openingMark(PublicKey key, int coop) {
-        return markOf(key) ^ coop;
-    }
-
-    /** That of an encoded account, which never changes. It reads no more than it must. */
-    public static long openingMark(Decoder in) {
-        long ofFirstKey = in.fixed64();
-        in.skip(PublicKey.BYTES - Long.BYTES);
-        long coop = in.varint();
-        Salt.decode(in);
-        return decodeOpenedWith(in, in.varint(ALL_FLAGS)).orElse(ofFirstKey) ^ coop;
-    }
-
-    /** Of an encoded account. It reads no more than it must. */
-    public static boolean hasTree(Decoder in) {
-        in.skip(PublicKey.BYTES);
-        in.varint();
-        Salt.decode(in);
-        return (in.varint(ALL_FLAGS) & HAS_TREE) != 0;
-    }
-
     public Optional<Access> extended() {
         return extras.extended;
     }
@@ -187,10 +164,6 @@ public record Account(
 
     public boolean isIn(long space) {
         return roleIn(space).filter(Role::isInSpace).isPresent();
-    }
-
-    public boolean moderates(long space) {
-        return roleIn(space).filter(Role::moderates).isPresent();
     }
 
     public Access accessAt(long timeMillis) {
@@ -301,22 +274,12 @@ public record Account(
         return new Account(key, coop, salt, steward, frozen, balance, used, newRoles, usage, lines, extras);
     }
 
-    public Account withUsed(UsedNumbers newUsed) {
-        return new Account(key, coop, salt, steward, frozen, balance, newUsed, roles, usage, lines, extras);
-    }
-
     public Account withUsage(Usage newUsage) {
         return new Account(key, coop, salt, steward, frozen, balance, used, roles, newUsage, lines, extras);
     }
 
     public Account withSalt(Salt newSalt) {
         return new Account(key, coop, newSalt, steward, frozen, balance, used, roles, usage, lines, extras);
-    }
-
-    /** @param secret from {@link Salt#secretOfLine} */
-    public Account withLine(LineChain newLines, Hash secret) {
-        Salt stirred = salt.stirredWith(secret);
-        return new Account(key, coop, stirred, steward, frozen, balance, used, roles, usage, newLines, extras);
     }
 
     public Account dismissed() {

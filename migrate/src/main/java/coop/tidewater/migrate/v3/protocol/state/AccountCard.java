@@ -5,8 +5,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -23,33 +21,7 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
     private static final int SALT_BYTES = 16;
     private static final Optional<byte[]> NO_DETAILS = Optional.of(new byte[0]);
 
-    private record Details(boolean steward, boolean frozen, Optional<Access> shown, Hash ofAccess) {
-        static Details of(byte[] bytes, PublicKey key) {
-            return bytes.length == 0
-                    ? new Details(false, false, Optional.empty(), Hash.ZERO)
-                    : Decoder.whole(bytes, in -> {
-                        boolean steward = in.flag();
-                        boolean frozen = in.flag();
-                        return in.flag()
-                                ? new Details(steward, frozen, Optional.of(Access.decode(key, in)), Hash.decode(in))
-                                : new Details(steward, frozen, Optional.empty(), Hash.ZERO);
-                    });
-        }
-    }
-
-    /** With its whole access. */
-    public static AccountCard of(Account account) {
-        return new AccountCard(account.key(), account.coop(), account.steward(), account.frozen(), account.extended());
-    }
-
-    public Access accessAt(long timeMillis) {
-        return extended.map(access -> access.at(timeMillis)).orElseGet(() -> Access.of(key));
-    }
-
-    /** It stands in for the account where only its keys and its votes matter. */
-    public Account asAccount() {
-        return Account.member(key, coop, 0).withFrozen(frozen).withAccess(extended.orElseGet(() -> Access.of(key)));
-    }
+    private record Details(boolean steward, boolean frozen, Optional<Access> shown, Hash ofAccess) {}
 
     static void encodeDetails(Account account, Encoder out) {
         if (!account.steward() && !account.frozen() && account.extended().isEmpty()) {
@@ -86,39 +58,5 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
             access.encode(out.raw(Hash.of(own).bytes(), 0, SALT_BYTES));
         });
         return out.toBytes();
-    }
-
-    /** What stands for an encoded account in its table's tree: its card, and the hash of the rest. One of version 1 stands for itself. */
-    public static byte[] leafOf(byte[] bytes, int start, int length) {
-        int cardBytes = bytesIn(bytes, start, length);
-        if (cardBytes == 0) {
-            return Arrays.copyOfRange(bytes, start, start + length);
-        }
-
-        var leaf = new Encoder(cardBytes + Hash.BYTES).raw(bytes, start, cardBytes);
-        Hash.of(bytes, start + cardBytes, length - cardBytes).encode(leaf);
-        return leaf.buffer();
-    }
-
-    /** The length of an encoded account's card; 0 if it has none. */
-    public static int bytesIn(byte[] bytes, int start, int length) {
-        var in = new Decoder(bytes, start, length);
-        return skipsCard(in) ? in.position() - start : 0;
-    }
-
-    private static boolean skipsCard(Decoder in) {
-        try {
-            in.skip(PublicKey.BYTES);
-            in.varint();
-            return takeDetails(in).isPresent();
-        } catch (MalformedException noAccount) {
-            return false;
-        }
-    }
-
-    /** How many of an encoded account's first bytes no payment changes: its card, up to the salted hash of its access. */
-    public static int steadyBytesIn(byte[] bytes, int start, int length) {
-        var in = new Decoder(bytes, start, length);
-        return skipsCard(in) ? in.position() - start - Hash.BYTES : 0;
     }
 }

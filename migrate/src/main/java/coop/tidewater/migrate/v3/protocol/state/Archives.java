@@ -66,11 +66,6 @@ public record Archives(int setting, List<Archive> listed, Reach released, Reach 
         return listed.stream().filter(archive -> archive.account == account).findFirst();
     }
 
-    /** Whether anything can be read elsewhere that a node lacks itself. */
-    public boolean mayHoldAny() {
-        return !listed.isEmpty() || released.height() > 0;
-    }
-
     /** How many archives must hold a thing, beside the seats, before it is released. */
     public int required() {
         return switch (setting) {

@@ -48,14 +48,6 @@ public record Coop(
         return usage.at(timeMillis, budget::ofCoop);
     }
 
-    public long used(Quota quota, long timeMillis) {
-        return switch (quota) {
-            case POSTS -> unarchived.postBytes();
-            case HISTORY -> unarchived.historyBytes();
-            default -> usageAt(timeMillis).of(quota);
-        };
-    }
-
     public Coop withBudget(Budget changed) {
         return new Coop(changed, usage, unarchived, heaviest, tree, backing);
     }

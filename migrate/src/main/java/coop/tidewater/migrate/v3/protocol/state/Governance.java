@@ -86,14 +86,6 @@ public record Governance(
         return operators.stream().filter(operator -> operator.seat() == seat).findFirst();
     }
 
-    /** Where peers reach that seat's node now, or {@link Seat#NO_ADDRESS}. */
-    public String addressOf(Seat seat) {
-        return operator(seat.id())
-                .map(Operator::movedTo)
-                .filter(address -> !address.isEmpty())
-                .orElse(seat.address());
-    }
-
     /** The record keeps those that have lapsed until it next changes. */
     public List<Proposal> proposalsOpenAt(long timeMillis) {
         return proposals.stream()
@@ -108,15 +100,6 @@ public record Governance(
                 .map(Operator::seat)
                 .filter(seat -> roster.creatorOf(seat) >= 0)
                 .findFirst();
-    }
-
-    /** Those with a public address, whose nodes are seated and were never proved to lie. */
-    public List<Operator> publicOperators() {
-        return operators.stream()
-                .filter(operator -> !operator.publicAddress().isEmpty() && roster.creatorOf(operator.seat()) >= 0)
-                .filter(operator -> !hasConvicted(
-                        roster.seat(roster.creatorOf(operator.seat())).nodeKey()))
-                .toList();
     }
 
     /** Whether the co-op had a seat, and was removed or suspended. */

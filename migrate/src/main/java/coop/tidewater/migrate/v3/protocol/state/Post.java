@@ -14,7 +14,7 @@ import coop.tidewater.protocol.wire.Encoder;
 public record Post(long space, long author, long timeMillis, long previous, Hash bodyHash) implements StateRecord {
     public static final int SALT_BYTES = 16;
     public static final int MAX_TEXT_BYTES = 16 * 1024;
-    public static final int MAX_BODY_BYTES = SALT_BYTES + MAX_TEXT_BYTES;
+
     public static final long NONE = -1;
     /** The author of a closed space's key notes. Others' posts depend on them, so whoever sent one cannot erase it. */
     public static final long NOBODY = 1L << 40;
@@ -34,10 +34,6 @@ public record Post(long space, long author, long timeMillis, long previous, Hash
 
     public static long mailboxOf(long account) {
         return FIRST_MAILBOX + account;
-    }
-
-    public boolean hasBody(byte[] body) {
-        return bodyHash.equals(Hash.of(body));
     }
 
     public Hash leafHash() {

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /**
  * A member's role in each space that they are in or invited to. It never changes. An account's record has the first few, and its tree any
@@ -58,18 +57,6 @@ public final class Roles {
 
     public boolean fillRecord() {
         return entries.length >= MAX_IN_RECORD;
-    }
-
-    /** All of a member's, given the tree's. */
-    public Roles and(Roles more) {
-        var allHosts = new HashMap<>(hosts);
-        allHosts.putAll(more.hosts);
-        return new Roles(
-                LongStream.concat(Arrays.stream(entries), Arrays.stream(more.entries))
-                        .sorted()
-                        .toArray(),
-                allHosts,
-                false);
     }
 
     public Optional<Role> in(long space) {

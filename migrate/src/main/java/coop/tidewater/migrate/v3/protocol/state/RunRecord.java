@@ -63,11 +63,6 @@ public record RunRecord(long payer, RunId id, BitSet unpaid, BitSet skipping) {
         return new RunRecord(payer, id, rest, skips);
     }
 
-    /** Those that were skipped included. */
-    public int paidRows() {
-        return id.rows() - unpaid.stream().map(id::rowsIn).sum();
-    }
-
     public static RunRecord decode(Decoder in) {
         long payer = in.varint();
         RunId id = RunId.decode(in);

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v3.protocol.state;
 
-import coop.tidewater.migrate.v3.protocol.action.Action;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -24,11 +23,6 @@ public record Salt(long high, long low) {
     /** For a secret that is used many times, each with another number. Nobody can work it out from their own salt. */
     public Salt stirredWith(Hash secret, long use) {
         return stirredWith(forUse(secret, use));
-    }
-
-    /** What the lines at that position stir in, which are of that action or of one of its payments. */
-    public static Hash secretOfLine(Action cause, long position) {
-        return cause.operation().payments() > 0 ? forUse(cause.id(), position) : cause.id();
     }
 
     private static Hash forUse(Hash secret, long use) {

@@ -2,8 +2,6 @@ package coop.tidewater.migrate.v3.protocol.state;
 
 import coop.tidewater.migrate.v3.protocol.history.Period;
 import coop.tidewater.migrate.v3.protocol.history.Sealing;
-import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.List;
 import java.util.function.Function;
@@ -12,7 +10,7 @@ import java.util.function.Function;
  * One of the state's arrays. Its records are numbered in order of creation, under an RFC 6962 tree. A table that is listed here is loaded,
  * hashed, saved, proved and sent in snapshots with no code of its own.
  *
- * @param number its place in {@link #ALL} and in a {@link StateSummary}
+ * @param number its place in {@link #ALL} and in the state's summary
  * @param isInMemory false for those that a node reads from its disk, each in its own way
  */
 public record StateTable<T extends StateRecord>(int number, Function<Decoder, T> decoder, boolean isInMemory) {
@@ -34,11 +32,4 @@ public record StateTable<T extends StateRecord>(int number, Function<Decoder, T>
 
     public static final List<StateTable<?>> ALL =
             List.of(ACCOUNTS, SPACES, POSTS, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, ERASURES, PERIODS, SEALING);
-
-    /** Of any bytes, since a peer's are hashed before they are believed. */
-    public Hash leafHash(byte[] bytes, int start, int length) {
-        return number == ACCOUNTS.number
-                ? Merkle.leafHash(AccountCard.leafOf(bytes, start, length))
-                : Merkle.leafHash(bytes, start, length);
-    }
 }

@@ -83,11 +83,6 @@ public final class UsedNumbers {
         return rangesAround(number, pages).contains(number) ? Use.USED : Use.FREE;
     }
 
-    /** Whether the account alone shows that this number is free. */
-    public boolean showsFree(long number) {
-        return number >= recentFrom() && !recent.contains(number);
-    }
-
     /** The lowest number above all that are used. */
     public long next() {
         return recent.count() == 0 ? recentFrom() : recent.end();

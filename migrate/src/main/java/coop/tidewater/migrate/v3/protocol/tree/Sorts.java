@@ -26,7 +26,6 @@ import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sort.Format;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -150,49 +149,7 @@ public final class Sorts {
     public static final Sort<Long, Restart.InSpace> AT_RESTARTS =
             byNumber(97, Owner.Kind.SPACE, Restart.InSpace::decode, Restart.InSpace::encode);
 
-    private static final List<Sort<?, ?>> ALL = List.of(
-            MORE_ROLES,
-            TENANTS,
-            ACCEPTED_TENANTS,
-            CLAIMS,
-            DEBTS,
-            OFFERS,
-            SETTLED,
-            OWED_THROUGH,
-            CLAIMED_THROUGH,
-            WARDS,
-            RUNS,
-            REQUESTS_SUMMARY,
-            REQUESTS,
-            DROPPED_REQUESTS,
-            READERS,
-            SHARED_REFERENCES,
-            CREDIT_LINES,
-            MEMBERS,
-            MODERATORS,
-            LISTINGS,
-            SALT,
-            POLL_COUNT,
-            ROLLS,
-            POLLS,
-            BYLAWS,
-            VOTERS,
-            BALLOTS,
-            CONSTITUTION,
-            LAST_VERSION,
-            RECORDS,
-            RESTARTS,
-            AT_RESTARTS,
-            ACCOUNTS);
-
     private Sorts() {}
-
-    public static Sort<?, ?> withTag(int tag) {
-        return ALL.stream()
-                .filter(sort -> sort.tag() == tag)
-                .findFirst()
-                .orElseThrow(() -> new MalformedException("there is no sort of entry with the tag " + tag));
-    }
 
     private static Sort<ClaimKey, Claim> ofClaims(int tag) {
         return new Sort<>(

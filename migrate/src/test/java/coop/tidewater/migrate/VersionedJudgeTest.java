@@ -8,11 +8,13 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.BlsSecretKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Version1Evidence;
 import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Encoder;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-class V1JudgeTest {
+class VersionedJudgeTest {
     private static final Hash NETWORK = Hash.of(new byte[1]);
     private static final SigningKey KEY = SigningKey.fromSeed(NETWORK.bytes());
     private static final Committee OLD = Committee.first(
@@ -37,10 +39,33 @@ class V1JudgeTest {
 
     @Test
     void aWellSignedActionIsAForgeryOnlyIfVersion1CouldNotReadIt() {
-        assertThat(new V1Judge().upholds(accusing(new Operation.PayRequest(1, 5, "x", 0)), OLD))
+        assertThat(new VersionedJudge().upholds(accusing(new Operation.PayRequest(1, 5, "x", 0)), OLD))
                 .isTrue();
-        assertThat(new V1Judge().upholds(accusing(new Operation.Transfer(1, 5)), OLD))
+        assertThat(new VersionedJudge().upholds(accusing(new Operation.Transfer(1, 5)), OLD))
                 .isFalse();
+    }
+
+    @Test
+    void anActionThatNamesAHistoryIsAForgeryOnlyBeforeVersion4() {
+        Action early =
+                Action.sign(NETWORK, new HistoryId(7), 0, KEY, 0, Action.NO_EXPIRY, new Operation.Transfer(1, 5));
+
+        for (int version : List.of(Version.THIRD, Version.FOURTH)) {
+            Committee committee =
+                    Committee.first(NETWORK, new Roster(0, version, OLD.roster().seats()));
+            Event event = Event.create(
+                    NETWORK,
+                    committee.id(),
+                    new Slot(0, 0, 0),
+                    List.of(),
+                    1,
+                    Payload.of(List.of(early.toItem())),
+                    hash -> KEY.sign(hash.bytes()));
+            var evidence =
+                    new Evidence.Forgery(event.signedHeader(), event.payload().excerpt(0));
+
+            assertThat(new VersionedJudge().upholds(evidence, committee)).isEqualTo(version == Version.THIRD);
+        }
     }
 
     private static Evidence accusing(Operation carried) {
