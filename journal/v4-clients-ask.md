@@ -53,6 +53,11 @@ Filing by the operation's own bytes looked natural and is wrong: a repeated comm
 `RunRepeats` finds rows that stand twice, and rows whose payee and amount, and reference if they have one, are among the last 10,000 lines of 25 days. Comparing the runs' roots would be one read, but misses a corrected copy and gives no date.
 25 days keeps a monthly payroll quiet, even one that is paid early before a weekend in February. An officer must add `--as-well`. A member who names a new run of their own is only told, since the manual promises that a new name pays, and a weekly script would stop.
 
+## The cases again
+
+One script ran five cases on four real nodes: a month paid ahead under another name, a new link on old terms, the same wages under a second name, a rent that is stopped, and next month's equal rent.
+All five went wrong under version 3's release, and none under this one. `NamedPaymentsTest` has each.
+
 ## Cost, and what went
 
 A plain transfer from an account without a tree takes the same one read as before, and one more with a tree. A collection no longer reads the landlord's statement at all.
