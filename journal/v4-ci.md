@@ -53,14 +53,14 @@ The first whole run, at `ec0db478`, shared the machine about evenly with other w
 | Mutants | 183 | 183 | 44 |
 | Web | Six commands | The same, in four jobs; 126 browser tests | 110 |
 | Examples, outside | Two commands | The same | 9 |
-| Release | One command | The same; it failed early, and its 7 are an estimate | 7 |
+| Release | One command | The same; it failed early, and passed by itself once mended | 10 |
 | Seeds | 1,000 | 1,000 | 21 |
 | Scenarios, twice | All | The same; ended with no failure, a few scenarios short | 57 |
 | 300 nodes | Two runs | Two jobs | 26 |
 
 That is about 480 processor-minutes once the browser's gain is counted, or 15 minutes on 32 cores if perfectly packed. `times.txt` comes from that run, with the times of real nodes up to halved for the crowding.
 
-A split class loses nothing, since its last part runs whatever the others do not name.
+A split class loses nothing, since its last part runs whatever the others do not name. In JUnit's dry run of a later commit, the 130 jobs found 2,174 plain tests and 564 classes and parameterized tests, exactly as a scan of all modules does.
 
 A mutant's control used to run only its own methods. Now the whole class passes in the same run instead, so a test that fails only when it runs alone would be taken for a catch. `lab/mutants/run` still runs the controls.
 
