@@ -252,7 +252,7 @@ final class DebtModel {
                                                                 || tab.hasAMonthOwed())
                                                         && !transfer.otherNames()
                                                                 .contains(ClaimKey.markOf(tab.name))))
-                : REFUSED;
+                : REFUSED.or(Verdict.CANNOT_TELL, hasSettledAnUnknownRent(payer));
     }
 
     /** From version 4 on, an invoice or a refund that ended long ago counts only for its own amount, and only if it ended under that version. */
