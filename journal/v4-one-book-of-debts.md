@@ -79,6 +79,9 @@ The rules did not get shorter. Operations 35 and 60 keep their meaning beside 10
 - **The upgrade owes nobody anything.** A recovery that had held a rent under version 3, unwritten, left its running month owed once version 4
   wrote it down (seed 9002548). Such a motion now goes by the older rule.
 - **Without room, any month that is over can lose its record.** A held rent then looked new, and its running month went (seed 9009730). The newest record stays.
+- **Operation 35's flag can mean all that `searched` does.** Older libraries set it by themselves, after a search for version 1's requests. It then paid a
+  request again whose mark was dropped (seed 9002307), and a rent that version 1 had collected (9000527). It now lifts only its own doubt.
+- **Version 2's marks can say that a rent has begun.** They only leave it open, and a held rent's first month became owed (9007775).
 - **Any request with a date can lapse.** The outside checker signs some with the time 1, as a program may, and they were refused as too old. One from
   before the founding is now known by its terms.
 

@@ -176,8 +176,7 @@ final class DebtDeeds {
     private Operation perhapsSearched(long payer, Operation.PayRequest request) {
         boolean findsNone = request.madeSecond() <= model.lastSecondOfVersion1
                 && folk.committee().roster().version() >= Version.THIRD
-                && !model.wasPaidInVersion1(payer, request.transfer())
-                && !model.findsOnStatement(payer, request.transfer());
+                && !model.wasPaidInVersion1(payer, request.transfer());
         return findsNone && !folk.oneIn(4) ? request.asSearched() : request;
     }
 

@@ -61,6 +61,9 @@ final class DebtModel {
     /** With its month. From version 3 on, only those whose mandates had ended by then. */
     private final Map<ModelTab, Long> collectedInVersion1 = new HashMap<>();
 
+    /** A later mandate may be spelt otherwise, and then says nothing of what version 1 collected. */
+    private final Set<Rent> rentsOfVersion1 = new HashSet<>();
+
     /** By their terms and dates. */
     private final Map<Request, Set<Long>> paidLinks = new HashMap<>();
 
@@ -106,6 +109,7 @@ final class DebtModel {
 
     void collectInVersion1(ModelTab tab, long month) {
         collectedInVersion1.put(tab, month);
+        rentsOfVersion1.add(tab.rent);
     }
 
     private boolean hasSettledAnUnknownRent(long payer) {
@@ -115,7 +119,7 @@ final class DebtModel {
     }
 
     void endVersion2() {
-        collectedInVersion1.keySet().removeIf(tab -> tab.rent != null);
+        collectedInVersion1.keySet().removeIf(tab -> tab.rent != null && rentsOfVersion1.contains(tab.rent));
         tabs().toList().forEach(tab -> tab.endVersion2(nowMillis, reverseOf(tab)));
     }
 
@@ -205,7 +209,7 @@ final class DebtModel {
                         : timesOf(terms).findAny().isPresent() || hasPaidALink(terms));
         boolean isNamedLikeARun = !isALink && runs.containsKey(new Run(payer, terms.tab.name));
         boolean isInDoubt =
-                !isSearched && ((!isALink && mayHaveLostMarks.contains(payer)) || made <= lastSecondOfVersion1);
+                (!isALink && mayHaveLostMarks.contains(payer)) || (!isSearched && made <= lastSecondOfVersion1);
         ModelAnswer answer;
         if (isPaid) {
             answer = only(Verdict.ALREADY_PAID)
@@ -279,11 +283,6 @@ final class DebtModel {
         return paidInVersion1.contains(termsOf(payer, request));
     }
 
-    /** Only from then on can the signer's word lift the doubt about a mark that was dropped. */
-    boolean findsOnStatement(long payer, Operation.Transfer request) {
-        return isInVersion4() && timesOf(termsOf(payer, request)).findAny().isPresent();
-    }
-
     private Request termsOf(long payer, Operation.Transfer request) {
         return new Request(tab(payer, request.recipient(), request.reference()), request.amount());
     }
@@ -328,7 +327,8 @@ final class DebtModel {
         if (code.secret() == 0) {
             return payer != tab.debtor || isOrdinary(tab)
                     ? REFUSED.or(Verdict.CANNOT_TELL, hasRefundInDoubt(tab))
-                    : payByName(tab, request.amount(), false);
+                    : payByName(tab, request.amount(), false)
+                            .or(Verdict.NO_SUCH_CLAIM, tab.payable(false).isEmpty() && hasSettledAnUnknownRent(payer));
         }
         if (tab.invoice == null || tab.invoice.secret != code.secret()) {
             return REFUSED;
@@ -356,7 +356,8 @@ final class DebtModel {
         var terms = new Request(tab, row.amount());
         ModelAnswer answer = payByName(tab, row.amount(), isBare);
         if (!isBare && isOrdinary(tab) && (paidRequests.containsKey(terms) || hasPaidALink(terms))) {
-            answer = only(Verdict.ALREADY_PAID).or(Verdict.CANNOT_TELL, mayHaveForgotten(payer) || hasRefundInDoubt(tab));
+            answer = only(Verdict.ALREADY_PAID)
+                    .or(Verdict.CANNOT_TELL, mayHaveForgotten(payer) || hasRefundInDoubt(tab));
         }
         answer = answer.or(Verdict.CANNOT_TELL, isInVersion4() && !isBare && mayHaveForgotten(payer));
         return isBare
@@ -392,6 +393,7 @@ final class DebtModel {
                 .orElseGet(() -> pay(tab.debtor, tab.creditor, amount, owed))
                 .or(Verdict.CANNOT_TELL, owed.isEmpty() && !tab.name.isEmpty() && hasSettledAnUnknownRent(tab.debtor))
                 .or(Verdict.CANNOT_TELL, owed.isEmpty() && !rentOnly && hasRefundInDoubt(tab))
+                .or(Verdict.NOT_DUE, owed.isEmpty() && tab.rent != null && hasSettledAnUnknownRent(tab.debtor))
                 .or(Verdict.INSUFFICIENT_FUNDS, amount > balance(tab.debtor))
                 .or(Verdict.OVER_BUDGET, hasTooManyRents(tab));
     }

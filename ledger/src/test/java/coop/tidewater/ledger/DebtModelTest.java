@@ -42,8 +42,8 @@ class DebtModelTest {
 
     @Test
     void alsoAfterAnUpgradeFromEachOlderVersion() {
-        // In the last two a rent is held: unwritten under version 3, and just after settled months had to make room.
-        LongStream.concat(seeds(), LongStream.of(9_002_548, 9_009_730))
+        // The further seeds each found a mistake, which the journal describes.
+        LongStream.concat(seeds(), LongStream.of(9_002_548, 9_009_730, 9_002_307, 9_000_527, 9_007_775))
                 .forEach(seed -> agreesIn(seed, () -> {
                     int founding = seed % 2 == 0 ? Version.THIRD : seed % 4 == 1 ? Version.SECOND : Version.FIRST;
                     DebtLife life = founding == Version.THIRD

@@ -266,6 +266,14 @@ class LostRecordsTest extends TenantAndLandlord {
     }
 
     @Test
+    void anOlderLibrarysWordAboutVersion1LiftsNoOtherDoubt() {
+        dropSomeInVersion2();
+
+        assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. 0", 0).asSearched()))
+                .isEqualTo(CANNOT_TELL);
+    }
+
+    @Test
     void aLinkFromBeforeTheUpgradeIsStillKnownByItsTerms() {
         foundIn(Version.THIRD);
         passDays(1);

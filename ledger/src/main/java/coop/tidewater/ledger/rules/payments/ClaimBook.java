@@ -99,7 +99,7 @@ public final class ClaimBook {
         return Tenancy.of(record, creditor, rent -> hasSettledTheMonthBefore(debtor, rent));
     }
 
-    private boolean hasSettledTheMonthBefore(long debtor, Mandate.Monthly rent) {
+    boolean hasSettledTheMonthBefore(long debtor, Mandate.Monthly rent) {
         long month = rent.nextMonth() - 1;
         return firstSettled(debtor, rent.recipient(), rent.name(), month).equals(OptionalLong.of(month));
     }

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.rules.payments;
 import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.claim.Claim;
@@ -74,8 +75,8 @@ public record EndedRents(ClaimBook claims, VersionEnds ends, long timeMillis) {
         }
         boolean isNew = rent.nextMonth() == month
                 && goesOn(rent.onHold(), stopsNow ? changed : present)
-                && claims.tenancies(payer, before, rent.recipient()).stream()
-                        .noneMatch(listed -> listed.name().equals(rent.name()) && listed.hasBegun());
+                && !claims.hasSettledTheMonthBefore(payer, rent)
+                && before.collected().of(rent.name(), rent.recipient(), month - 1, stored) != Collected.Known.SETTLED;
         return isNew ? month - 1 : month;
     }
 

@@ -16,12 +16,9 @@ record OlderForms(Settlements settlements) {
     Settlement of(long payer, Operation.PayRequest asked) {
         ClaimCode code = ClaimCode.in(asked.madeSecond()).orElse(null);
         if (code == null) {
-            boolean isSearched = asked.isSearched();
+            Searched searched = asked.isSearched() ? Searched.REQUESTS_OF_VERSION_1 : Searched.NOTHING;
             return settlements.ofTerms(
-                    payer,
-                    asked.request(),
-                    isSearched,
-                    () -> settlements.ofTransfer(payer, asked.transfer(), isSearched));
+                    payer, asked.request(), searched, () -> settlements.ofTransfer(payer, asked.transfer(), false));
         }
         if (code.equals(new ClaimCode(payer, 0))) {
             return settlements.ofName(payer, asked.transfer());
@@ -62,7 +59,7 @@ record OlderForms(Settlements settlements) {
         return settlements.ofTerms(
                 treasury,
                 request,
-                isChecked,
+                Searched.everythingIf(isChecked),
                 () -> isForAClaim
                         ? settlements.ofName(treasury, meant)
                         : settlements.ofTransfer(treasury, meant, isChecked));

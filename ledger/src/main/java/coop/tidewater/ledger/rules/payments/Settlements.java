@@ -25,8 +25,8 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
             case Debt.Request request -> {
                 Supplier<Settlement> payment = () -> ofTransfer(asked.payer(), request.transfer(), asked.searched());
                 yield debts.of(asked.payer()).isDated(request)
-                        ? ofLink(asked.payer(), request, asked.searched(), payment)
-                        : ofTerms(asked.payer(), request, asked.searched(), payment);
+                        ? ofLink(asked.payer(), request, Searched.everythingIf(asked.searched()), payment)
+                        : ofTerms(asked.payer(), request, Searched.everythingIf(asked.searched()), payment);
             }
         };
     }
@@ -98,23 +98,23 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
     }
 
     /** That payment, made once for a dated request. */
-    private Settlement ofLink(long payer, Debt.Request request, boolean isSearched, Supplier<Settlement> payment) {
+    private Settlement ofLink(long payer, Debt.Request request, Searched searched, Supplier<Settlement> payment) {
         if (!debts.of(payer).find(request).orElseThrow().isOpen()) {
             return ofRepeat(payer, request);
         }
-        Verdict verdict = checkUnpaid(payer, request, true, isSearched);
+        Verdict verdict = checkUnpaid(payer, request, true, searched);
         return verdict == Verdict.DONE ? requests.withLink(payer, request, payment.get()) : Settlement.refused(verdict);
     }
 
     /** That payment, made once for the request's creditor, amount and name, whatever its date. */
-    Settlement ofTerms(long payer, Debt.Request request, boolean isSearched, Supplier<Settlement> payment) {
+    Settlement ofTerms(long payer, Debt.Request request, Searched searched, Supplier<Settlement> payment) {
         if (debts.of(payer).hasPaidTermsOf(request)) {
             return ofRepeat(payer, request);
         }
         // The rows without a reference bear their run's name, and the ledger does not keep them.
         Verdict verdict = runs.exists(payer, request.name())
                 ? Verdict.REQUEST_TOO_OLD
-                : checkUnpaid(payer, request, false, isSearched);
+                : checkUnpaid(payer, request, false, searched);
         return verdict == Verdict.DONE
                 ? requests.withTerms(payer, request, payment.get())
                 : Settlement.refused(verdict);
@@ -128,7 +128,7 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
     }
 
     /** For a request that has no record. */
-    private Verdict checkUnpaid(long payer, Debt.Request request, boolean isKnownByDate, boolean isSearched) {
+    private Verdict checkUnpaid(long payer, Debt.Request request, boolean isKnownByDate, Searched searched) {
         Book book = debts.of(payer);
         if (book.isDated(request) && PaidLink.of(request).hasLapsedAt(book.timeMillis())) {
             return Verdict.REQUEST_TOO_OLD;
@@ -136,9 +136,10 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
         if (request.madeSecond() > book.timeMillis() / 1000 + RequestBook.MAX_POSTDATING_SECONDS) {
             return Verdict.NOT_DUE;
         }
-        boolean isInDoubt = !isSearched
-                && ((lost.mayBeOfVersion1(request) && !book.access().board().areOfficers())
-                        || lost.mayHaveDropped(payer, request, isKnownByDate));
+        boolean isInDoubt = (searched == Searched.NOTHING
+                        && lost.mayBeOfVersion1(request)
+                        && !book.access().board().areOfficers())
+                || (searched != Searched.EVERYTHING && lost.mayHaveDropped(payer, request, isKnownByDate));
         return isInDoubt ? Verdict.CANNOT_TELL : Verdict.DONE;
     }
 }
