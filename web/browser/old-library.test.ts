@@ -25,7 +25,9 @@ console.log([
 ].join());
 `;
 
-test("a program on version 3's library pays, posts, and verifies its receipts and its statement", async ({ network }) => {
+test("a program on version 3's library pays, posts, and verifies its receipts and its statement", async ({
+  network,
+}) => {
   const { folder } = network;
   execFileSync("tar", ["-xzf", here("../../migrate/fixtures/typescript-library-3.tar.gz"), "-C", folder]);
   symlinkSync(here("../node_modules"), join(folder, "node_modules"));
@@ -33,7 +35,10 @@ test("a program on version 3's library pays, posts, and verifies its receipts an
   writeFileSync(join(folder, "program.js"), PROGRAM);
   const terms = [network.id, String(network.urls[0]), readFileSync(network.keyFile("alice"), "utf8")];
 
-  const said = execFileSync(process.execPath, ["--import", "tsx", "program.js", ...terms], { cwd: folder, encoding: "utf8" });
+  const said = execFileSync(process.execPath, ["--import", "tsx", "program.js", ...terms], {
+    cwd: folder,
+    encoding: "utf8",
+  });
 
   expect(said.trim()).toBe("4,done,done,975,2");
 });
