@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v3.protocol.action;
 
-
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;

@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v3.protocol.action;
 
-
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
 

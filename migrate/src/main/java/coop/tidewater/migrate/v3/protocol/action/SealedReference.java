@@ -1,6 +1,5 @@
 package coop.tidewater.migrate.v3.protocol.action;
 
-
 /**
  * What a line has in the place of a sealed reference. Anybody can write the like as a plain one, which then does not open.
  *
