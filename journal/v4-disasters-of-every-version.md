@@ -20,3 +20,8 @@ The simulated federation was founded in the oldest version, and never upgraded. 
 It has its own dice. A seed still draws its mishaps from the same sequence, and `DisasterTest.openSeeds` runs the old seeds under version 2.
 
 Of the seeds 1 to 120, 36, 40 and 44 began in the versions 2, 3 and 4. They had 47 upgrades and 228 rescues, two of which gave an upgrade up. All passed.
+
+Once actions named their history, 26 of the seeds 1 to 64 failed, with every node serving. The simulated member had signed its probe while no node served, and sent that expired action for all 60 s.
+It now signs again when it hears of a rescue, as the guarantees say that a client must, within the same time. All 64 pass.
+
+**Fresh seeds.** The 500 from 14000000 passed, before version 4 had its rules for rescues.

@@ -27,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,7 @@ final class Federation implements AutoCloseable {
     private final Set<Computer> cutOff = new HashSet<>();
     private long lastNumber;
     private long heardPosition;
+    private HistoryId heardHistory = HistoryId.FIRST;
     private boolean isIdle;
 
     /** Thrown to end a run in which a promise is broken. */
@@ -177,9 +179,16 @@ final class Federation implements AutoCloseable {
     }
 
     private Action sign(long account, Operation operation) {
-        HistoryId history =
-                serving().isEmpty() ? HistoryId.FIRST : committee().histories().current();
-        return Action.sign(genesis.hash(), history, account, keyOf(account), ++lastNumber, Action.NO_EXPIRY, operation);
+        return Action.sign(
+                genesis.hash(), history(), account, keyOf(account), ++lastNumber, Action.NO_EXPIRY, operation);
+    }
+
+    /** As clients have last heard it. */
+    private HistoryId history() {
+        if (!serving().isEmpty()) {
+            heardHistory = committee().histories().current();
+        }
+        return heardHistory;
     }
 
     /** The reads go to any node, even one that is behind. */
@@ -203,14 +212,15 @@ final class Federation implements AutoCloseable {
         return running().filter(running -> running.node().status().isServing()).toList();
     }
 
-    /** Tries a node each second. */
+    /** Tries a node each second. A client that hears of a rescue must sign again, since that has made its action expire. */
     private Optional<Receipt> perform(long account, Operation operation, int seconds) {
-        Action action = sign(account, operation);
+        var signed = new LinkedHashMap<HistoryId, Action>();
         Supplier<Optional<Receipt>> receipt = () -> serving().stream()
-                .flatMap(running -> running.node().ledger().receipt(action.id()).stream())
+                .flatMap(running -> signed.values().stream()
+                        .flatMap(action -> running.node().ledger().receipt(action.id()).stream()))
                 .findFirst();
         for (int second = 0; second < seconds && receipt.get().isEmpty(); second++) {
-            submit(action);
+            submit(signed.computeIfAbsent(history(), _ -> sign(account, operation)));
             passUntil(1_000, () -> receipt.get().isPresent());
         }
         return receipt.get();
