@@ -8,6 +8,6 @@
 
 **Cost.** One read of each account for each block that has an entry, and the lines once more. A catching-up feed first reads all lines back to its start.
 
-**What stays.** A space has no chain over its actions, so its feed has nothing to be checked against. A program that reads plain HTTP must check for itself.
+**What stays.** A space had no chain over its actions [until version 4](v4-a-chain-for-each-space.md). A program that reads plain HTTP must check for itself.
 
 **Test.** `web/browser/feed.test.ts`, seen to fail. The scripted node of "a feed cannot skip an action" answers no reads, so that test now supplies the account's record.

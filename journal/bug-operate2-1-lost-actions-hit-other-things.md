@@ -1,6 +1,6 @@
 # operate2-1: after a rescue, resent actions erased another post, voted in another poll and paid another member
 
-Found by a tester of the operators' tools, on four real nodes.
+Found by a tester of the operators' tools, on four real nodes. This is version 3's fix, which [version 4 replaces](v4-an-action-names-its-history.md).
 
 **How it showed.** In blocks that a rescue gave up, a moderator had erased post 0, voted in poll 1 and paid a newcomer. After the rescue, other people's post, poll and account got those numbers. Within the actions' five
 minutes of life, `Outbox.resumeGivenUp` sent them again, as the page does by itself, and all three were done.

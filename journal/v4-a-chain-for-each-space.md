@@ -16,4 +16,4 @@
 **Holding back.** One space's feed needs no read: each link vouches for the gap before it. With several subjects, an entry waits until every other space is known to have nothing before it, by its record or by its next link.
 The first sketch delivered at once, and noticed a gap at that space's next action. By then later entries had been given, and the feed could not go back. The price is memory while catching up past a long silence of one space.
 
-**Tests.** `FilteredFeedTest` and `web/browser/feed.test.ts` put a relay before real nodes that drops a post, and then an erasure.
+**Tests.** `FilteredFeedTest` and `web/browser/feed.test.ts` put a relay before real nodes that drops a post, and then an erasure. The Java test fails with the check of the links taken out (the mutant `space-feed-unchained`).

@@ -32,6 +32,7 @@ A list of old tags would not have done, since new motions and deeds lie inside o
 
 **Cost.** Until its vote, a network pays for the recoding. The applier's processor time for a plain transfer was 3.5, 2.7 and 3.8 µs under the frozen rules, against 1.5, 1.2 and 1.7 µs at `876a4b42`
 (twelve accounts in memory, the best of 40 runs of 10,000, three times in turn on a crowded machine). At 40,000 a second that is a tenth of a core. Admission and the check of events decode each action again too, which was not measured.
+Under version 4 it was 1.28, 1.40 and 1.38 µs, against 1.40, 1.26 and 1.53 (the best of 300 runs). With only 40 runs version 4 had seemed slower each time, by 7 to 42%.
 
 **On real nodes,** folders of `commons up` from `b1de3a53`, `320b110c` and `876a4b42` each reached version 4 at one start, with their balances, posts and receipts, and an audit from the genesis found no difference. In `lab/outside`'s trial `from-older`,
 four nodes went from `876a4b42` to this release one by one under load, voted with one killed, and then all lost power. All 26 checks held, over 11,968 actions.
