@@ -311,7 +311,7 @@ export const HistoryId = where(fixed(8), (mark) => mark.some((part) => part > 0)
 /** In place of `VERSION`, in an action that names a later history than the first. */
 const AFTER_A_RESCUE = 4;
 
-interface Format {
+export interface Format {
   readonly version: number;
   readonly networkTag: Uint8Array;
   /** Absent until the network's first rescue under version 4. */
