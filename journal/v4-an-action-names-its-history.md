@@ -21,6 +21,9 @@ The TypeScript outbox no longer guesses what a lost action names. Under version 
 **A wrong guess.** `lab/outside`'s trial `rescue` saw five answers that called an open action closed, all within seconds of the restart. The guess was that a client which is shown the restart does not know the next epoch yet, so only later
 blocks were let count. The next run had seven. A node does send that epoch. The fault was the recorder's: it signed an action again in place, and judged a second copy's answer by the new bytes. The stricter rule was taken back.
 
+**What else relied on sending the same bytes.** A late node takes a text out of its given-up blocks once that is posted again, and knew it by its salted hash. A post that is signed again has another salt, so the text would have stayed for good.
+`RescuePlansTest` showed that. The node now compares the texts.
+
 ## The 1,000 retired numbers stay
 
 The plan was to delete them, and to write each later account with a suffix from the restart's hash. But a name is made from the bare number in 138 places in Java and 121 in TypeScript, among them the JSON API, the mirror's tables and offline receipts.

@@ -33,7 +33,6 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
-import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.UnprovedException;
@@ -673,19 +672,13 @@ class RescuePlansTest {
     /** From then on it can be erased. */
     @Test
     void aTextLeavesThatListOnceItIsPostedAgain() throws Exception {
-        Item post = loggedEvents(BEST).stream()
-                .flatMap(event -> event.payload().items().stream())
-                .filter(item -> new String(item.bytes(), ISO_8859_1).contains(POST))
-                .findAny()
-                .orElseThrow();
-        Path again =
-                Files.writeString(folder.resolve("again.action"), HexFormat.of().formatHex(post.bytes()));
+
         comeBackWithALogThatDecidesMore();
         assertThat(Files.readString(givenUpFile(), ISO_8859_1)).contains(POST);
 
         List<Node> running = start(STALE, BEST, LIAR);
         try {
-            terminal.succeeds("net", "send " + again + " --timeout 200");
+            terminal.succeeds("net", "space post 0 " + POST + " --as alice --timeout 200");
             while (Files.readString(givenUpFile(), ISO_8859_1).contains(POST)) {
                 Thread.sleep(100);
             }

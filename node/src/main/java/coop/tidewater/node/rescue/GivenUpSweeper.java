@@ -10,22 +10,26 @@ import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Space;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Takes a text out of the {@link GivenUpBlocks} once its post has been sent again, and is in the network's ledger. Only there can it be
+ * Takes a text out of the {@link GivenUpBlocks} once it has been posted again, and is in the network's ledger. Only there can it be
  * erased, and until it is there the file may be its last copy.
  */
 public final class GivenUpSweeper implements Runnable {
@@ -35,7 +39,13 @@ public final class GivenUpSweeper implements Runnable {
     private final Ledger ledger;
     private final ArchiveSource archives;
     private final Supplier<NodeStatus> status;
-    private final Set<Hash> heldBodies = new HashSet<>();
+
+    /** The bodies' hashes, by that of their text. A rescue makes the post's action expire, and a new one has another salt. */
+    private final Map<Hash, List<Hash>> heldBodies = new HashMap<>();
+
+    /** For a post that has the very same body, and may be erased already. */
+    private final Map<Hash, Hash> textsByBody = new HashMap<>();
+
     private final Set<Hash> postedAgain = new HashSet<>();
     private final Map<Long, Long> newestSeenBySpace = new HashMap<>();
     private boolean hasRead;
@@ -87,7 +97,7 @@ public final class GivenUpSweeper implements Runnable {
         var spaces = new HashSet<Long>();
         try (InputStream in = Files.newInputStream(file)) {
             GivenUpBlocks.open(in, ledger.genesis().hash()).blocks().forEach(block -> {
-                heldBodies.addAll(block.postBodies().keySet());
+                block.postBodies().forEach((hash, body) -> hold(hash, body));
                 block.postsWithTexts().forEach(post -> spaces.add(post.space()));
                 for (BlockBody.Entry entry : block.decodedBody().entries()) {
                     GivenUpBlock.postIn(entry)
@@ -101,16 +111,21 @@ public final class GivenUpSweeper implements Runnable {
         hasRead = true;
     }
 
+    private void hold(Hash bodyHash, byte[] body) {
+        Hash text = Hash.of(Arrays.copyOfRange(body, Post.SALT_BYTES, body.length));
+        textsByBody.put(bodyHash, text);
+        heldBodies.computeIfAbsent(text, _ -> new ArrayList<>()).add(bodyHash);
+    }
+
     /** Follows the space's posts back to the newest that was seen, and gives the newest that now is. */
     private long lookThrough(long space, long newestSeen) {
         long newest = ledger.space(space).map(Space::newestPost).orElse(Post.NONE);
         for (long number = newest; number > newestSeen && !heldBodies.isEmpty(); ) {
             var query = new Query.OfPost(number);
-            Post post = ledger.read(query, archives).open(query).orElseThrow().post();
-            if (heldBodies.remove(post.bodyHash())) {
-                postedAgain.add(post.bodyHash());
-            }
-            number = post.previous();
+            WholePost found = ledger.read(query, archives).open(query).orElseThrow();
+            Hash text = textsByBody.getOrDefault(found.post().bodyHash(), Hash.of(found.text()));
+            postedAgain.addAll(Objects.requireNonNullElse(heldBodies.remove(text), List.of()));
+            number = found.post().previous();
         }
         return Math.max(newest, newestSeen);
     }
