@@ -59,6 +59,8 @@ The pages above the leaves still show a key for each page below. A private space
 
 - Whoever draws the first roll can fill it with puppets, and a planted election still outlives a handover (k-74).
 - A losing board can spend until it is replaced.
+- Members who let an amendment pass, and call an election only after its close, can be overtaken under the new roll.
+- A forecast reads no bylaws, so it does not foresee *bylaws stand*.
 - A call, and now an amendment's poll, needs memory that a steward can have used up.
 
 ## Tests
