@@ -82,6 +82,8 @@ The rules did not get shorter. Operations 35 and 60 keep their meaning beside 10
 - **Operation 35's flag can mean all that `searched` does.** Older libraries set it by themselves, after a search for version 1's requests. It then paid a
   request again whose mark was dropped (seed 9002307), and a rent that version 1 had collected (9000527). It now lifts only its own doubt.
 - **Version 2's marks can say that a rent has begun.** They only leave it open, and a held rent's first month became owed (9007775).
+- **Version 2's marks cover every open month.** They keep one, so in the 26 hours with two, an ended rent was paid again by name (11001689, 11006777).
+  Version 3 does that too. It is now in doubt until the earlier month is over.
 - **Any request with a date can lapse.** The outside checker signs some with the time 1, as a program may, and they were refused as too old. One from
   before the founding is now known by its terms.
 
@@ -100,3 +102,7 @@ the row after 400 days, the running month of a stopped and of a held rent, k-17 
 
 `DebtModelTest` now has towns of version 4, and towns that are upgraded to it from each older version. It allows *cannot tell* only for what
 an older version may have lost. Whoever wrote the rules also extended that model, so it is no independent reading of the manual.
+
+The 200 seeds of an ordinary run found none of the mistakes above that name a seed. Those came from 10,000 lives that span an upgrade, from seed 9000000,
+and 10,000 more from 11000000, of which 2 disagreed. They are mended, and no further 10,000 were run after that. In four other ways the model was too strict about which refusal an
+older doubt gets. Neither the cost of a transfer nor the upgrade's pass over ten million accounts was timed. A transfer without a reference runs no new code.

@@ -73,6 +73,7 @@ final class DebtModel {
     /** When version 4 began. Until then the model follows the manual of version 3. */
     private long datedFromSecond = Long.MAX_VALUE;
 
+    private long lastMonthOfVersion2 = -1;
     private long nowMillis;
 
     long lastSecondOfVersion1 = -1;
@@ -113,12 +114,15 @@ final class DebtModel {
     }
 
     private boolean hasSettledAnUnknownRent(long payer) {
-        return collectedInVersion1.entrySet().stream()
-                .anyMatch(
-                        rent -> rent.getKey().debtor == payer && rent.getValue() >= ModelTab.firstOpenMonth(nowMillis));
+        boolean mayHaveLostTheEarlierMonth = isInVersion4() && ModelTab.firstOpenMonth(nowMillis) < lastMonthOfVersion2;
+        return mayHaveLostTheEarlierMonth
+                || collectedInVersion1.entrySet().stream()
+                        .anyMatch(rent ->
+                                rent.getKey().debtor == payer && rent.getValue() >= ModelTab.firstOpenMonth(nowMillis));
     }
 
     void endVersion2() {
+        lastMonthOfVersion2 = ModelTab.lastOpenMonth(nowMillis);
         collectedInVersion1.keySet().removeIf(tab -> tab.rent != null && rentsOfVersion1.contains(tab.rent));
         tabs().toList().forEach(tab -> tab.endVersion2(nowMillis, reverseOf(tab)));
     }
@@ -359,7 +363,9 @@ final class DebtModel {
             answer = only(Verdict.ALREADY_PAID)
                     .or(Verdict.CANNOT_TELL, mayHaveForgotten(payer) || hasRefundInDoubt(tab));
         }
-        answer = answer.or(Verdict.CANNOT_TELL, isInVersion4() && !isBare && mayHaveForgotten(payer));
+        answer = answer.or(
+                Verdict.CANNOT_TELL,
+                isInVersion4() && ((!isBare && mayHaveForgotten(payer)) || hasSettledAnUnknownRent(payer)));
         return isBare
                 ? answer
                 : answer.then(() ->

@@ -43,7 +43,9 @@ class DebtModelTest {
     @Test
     void alsoAfterAnUpgradeFromEachOlderVersion() {
         // The further seeds each found a mistake, which the journal describes.
-        LongStream.concat(seeds(), LongStream.of(9_002_548, 9_009_730, 9_002_307, 9_000_527, 9_007_775))
+        LongStream.concat(
+                        seeds(),
+                        LongStream.of(9_002_548, 9_009_730, 9_002_307, 9_000_527, 9_007_775, 11_001_689, 11_006_777))
                 .forEach(seed -> agreesIn(seed, () -> {
                     int founding = seed % 2 == 0 ? Version.THIRD : seed % 4 == 1 ? Version.SECOND : Version.FIRST;
                     DebtLife life = founding == Version.THIRD

@@ -180,6 +180,7 @@ class LostRecordsTest extends TenantAndLandlord {
     @Test
     void aSealedPaymentIsDoneOnlyIfItsSignerHasLookedAtVersion2sMarks() {
         foundIn(Version.SECOND);
+        passUntil(JANUARY);
         grant("Rent", 30, JANUARY);
         forgive("Rent", ClaimKey.slotOf(JANUARY), 30);
         cancel("Rent");
@@ -263,6 +264,21 @@ class LostRecordsTest extends TenantAndLandlord {
         assertThat(Stream.of(byTerms, byTerms.asSearched(), byTerms.asSearched())
                         .map(each -> perform(TENANT, each)))
                 .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID);
+    }
+
+    @Test
+    void theEarlierOfTwoOpenMonthsThatVersion2DroppedIsInDoubtUntilItIsOver() {
+        foundIn(Version.SECOND);
+        grant("Rent", 30, JANUARY);
+        collect(30, JANUARY);
+        cancel("Rent");
+        passUntil("1970-02-01T00:00Z");
+        assertThat(List.of(grant("Gas", 1, FEBRUARY), byHand(1, "Gas"))).containsOnly(DONE);
+        upgrade();
+
+        assertThat(byHand(30, "Rent")).isEqualTo(CANNOT_TELL);
+        passDays(1);
+        assertThat(byHand(1, "Eggs")).isEqualTo(DONE);
     }
 
     @Test

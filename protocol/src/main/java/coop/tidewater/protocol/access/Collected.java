@@ -47,9 +47,17 @@ public record Collected(long month, List<Long> marks) {
         if (ofMonth.stream().anyMatch(mark -> isOf(mark, name, recipient))) {
             return Known.SETTLED;
         }
-        boolean isForgotten =
-                asked < month - 1 || (asked < month && marksOf(month).stream().anyMatch(mark -> mark < EARLIER));
-        return isForgotten || hasSpelt(ofMonth) ? Known.UNKNOWN : Known.UNSETTLED;
+        return hasForgotten(asked) || hasSpelt(ofMonth) ? Known.UNKNOWN : Known.UNSETTLED;
+    }
+
+    /** Versions 1 and 2 kept only one month. */
+    private boolean hasForgotten(long asked) {
+        return asked < month - 1 || (asked < month && marksOf(month).stream().anyMatch(mark -> mark < EARLIER));
+    }
+
+    /** Whether a rent can be settled for that month though {@link #of} does not say so. */
+    public boolean mayLackAny(long asked, Access payer) {
+        return hasForgotten(asked) || hasUnknownSpelling(asked, payer);
     }
 
     /** Whether version 1 collected a rent for that month which none of these mandates explains. */

@@ -78,9 +78,9 @@ public record LostRecords(Records records, Trees trees, VersionEnds ends, long t
                 (collected, month, access) -> collected.explainedBy(access).hasBesides(creditor, month, marks));
     }
 
-    /** Whether any name, to anybody, could be another spelling of a rent that version 1 collected for this month. */
+    /** Whether any name, to anybody, could be that of a rent whose record for an open month is unreadable, or gone. */
     boolean hasCollectedAnUnknownRent(long payer) {
-        return inAnOpenMonth(payer, Collected::hasUnknownSpelling);
+        return inAnOpenMonth(payer, Collected::mayLackAny);
     }
 
     private interface MonthTest {
