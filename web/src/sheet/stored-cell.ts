@@ -23,6 +23,8 @@ export interface StoredCell {
   /** What it holds, if that is a number and no date. */
   readonly number?: number;
   readonly format?: NumberFormat;
+  /** Those that may take the place of its own. Their conditions are not evaluated. */
+  readonly conditionalFormats?: readonly NumberFormat[];
   readonly isFormula?: boolean;
   readonly joinsTheRowAbove?: boolean;
 }
@@ -55,6 +57,15 @@ export function storedCell(value: CellValue, format: NumberFormat, isFormula: bo
     : { ...held, text: String(value), number: value, mayShowOtherwise: !format.isGeneral };
 }
 
+export function withConditional(cell: StoredCell, value: CellValue, format: NumberFormat): StoredCell {
+  const other = storedCell(value, format, cell.isFormula === true);
+  return {
+    ...cell,
+    mayShowOtherwise: cell.mayShowOtherwise || other.mayShowOtherwise || other.text !== cell.text,
+    conditionalFormats: [...new Set([...(cell.conditionalFormats ?? []), format])],
+  };
+}
+
 /** Nothing unless it holds a number. */
 export function storedAmount({ number, isFormula }: StoredCell, unit: Unit): bigint | undefined {
   if (number === undefined) return undefined;
@@ -70,15 +81,19 @@ export function storedAmount({ number, isFormula }: StoredCell, unit: Unit): big
 
 /** A format can round, scale or hide a number, or add a sign or a currency, and its author has seen only the outcome. */
 export function requireShownAs(cell: StoredCell, address: string, amount: bigint, unit: Unit): void {
-  const { format, number, text, mayShowOtherwise } = cell;
-  if (!format || format.isGeneral || (number === undefined && !mayShowOtherwise)) return;
-  const shown = format.shown(number ?? text);
-  const meanings = amount < 0n && format.showsDebtsInRed ? [amount, -amount] : [amount];
-  if (shown !== undefined && meanings.some((meant) => says(trimmed(shown), meant, unit))) return;
-  const seen = shown === undefined ? "something else" : `'${trimmed(shown)}'`;
-  throw new RangeError(
-    `${address} holds ${unit.format(amount)}, but its format shows ${seen}: correct it, or format it as a plain number`,
-  );
+  const { format: own, conditionalFormats = [], number, text, mayShowOtherwise } = cell;
+  if (!own || (number === undefined && !mayShowOtherwise)) return;
+  for (const format of [own, ...conditionalFormats]) {
+    if (format.isGeneral) continue;
+    const shown = format.shown(number ?? text);
+    const meanings = amount < 0n && format.showsDebtsInRed ? [amount, -amount] : [amount];
+    if (shown !== undefined && meanings.some((meant) => says(trimmed(shown), meant, unit))) continue;
+    const culprit = format === own ? "its format shows" : "a conditional format may show";
+    const seen = shown === undefined ? "something else" : `'${trimmed(shown)}'`;
+    throw new RangeError(
+      `${address} holds ${unit.format(amount)}, but ${culprit} ${seen}: correct it, or format it as a plain number`,
+    );
+  }
 }
 
 function says(shown: string, amount: bigint, unit: Unit): boolean {

@@ -1,15 +1,16 @@
 /** A workbook's worksheets as their author saw them, like the command's `XlsxGrid`. */
 import { strFromU8, unzipSync } from "fflate";
-import type { Sheet } from "hucre";
+import type { CellValue, Sheet } from "hucre";
 import { readXlsx } from "hucre/xlsx";
 import { NumberFormat } from "./format.ts";
 import { hasContent, type SheetLine, trimmed } from "./grids.ts";
-import { type StoredCell, storedCell } from "./stored-cell.ts";
+import { type StoredCell, storedCell, withConditional } from "./stored-cell.ts";
 
 const MAX_UNPACKED_MEGABYTES = 256;
 const MAX_DEFLATE_RATIO = 1032;
-const ARRAY_RANGE = /^\$?([A-Z]{1,3})\$?(\d+):\$?([A-Z]{1,3})\$?(\d+)$/;
-const MAX_CELLS_OF_ARRAYS = 5_000_000;
+const RANGE = /^([A-Z]{0,3})(\d*)(?::([A-Z]{0,3})(\d*))?$/;
+const MAX_COVERED_CELLS = 5_000_000;
+const MAX_CONDITIONAL_FORMATS = 64;
 
 export interface Worksheet {
   readonly name: string;
@@ -25,6 +26,7 @@ export interface Worksheet {
 export async function worksheetsOf(file: Uint8Array): Promise<Worksheet[]> {
   try {
     requireSmall(file);
+    requireNothingUnreported(file);
     const charts = chartTabsOf(file);
     const tabs: number[] = [];
     const { sheets, activeSheet = 0 } = await readXlsx(file, {
@@ -38,7 +40,7 @@ export async function worksheetsOf(file: Uint8Array): Promise<Worksheet[]> {
         isOpen: tabs[index] === activeSheet,
         lines: lines.filter(hasContent),
         linesWithFormulas: lines.filter(({ stored }) => stored?.some((cell) => cell.isFormula)),
-        hides: (place) => sheet.columns?.[place]?.hidden === true,
+        hides: (place) => sheet.columns?.[place]?.hidden === true || sheet.columns?.[place]?.width === 0,
       };
     });
   } catch (cause) {
@@ -62,6 +64,15 @@ function requireSmall(file: Uint8Array): void {
   });
 }
 
+/** The library gives these cells as if they were typed, and shown as they are. */
+function requireNothingUnreported(file: Uint8Array): void {
+  for (const part of Object.values(unzipSync(file, { filter: ({ name }) => /worksheets\/[^/]*\.xml$/i.test(name) }))) {
+    const xml = strFromU8(part);
+    if (/<(\w+:)?f\s[^<>]*dataTable/.test(xml)) throw new RangeError("its what-if table cannot be evaluated here");
+    if (/<(\w+:)?numFmt\s/.test(xml)) throw new RangeError("a conditional format of numbers cannot be read here");
+  }
+}
+
 /** The library fails on a tab that holds only a chart, and does not say which those are. */
 function chartTabsOf(file: Uint8Array): Set<number> {
   const parts = unzipSync(file, { filter: ({ name }) => /(^|\/)workbook\d*\.xml(\.rels)?$/i.test(name) });
@@ -72,7 +83,7 @@ function chartTabsOf(file: Uint8Array): Set<number> {
   return new Set(idsOf(/<(\w+:)?sheet\s[^<>]*/g).flatMap((id, tab) => (charts.has(id) ? [tab] : [])));
 }
 
-function linesOf({ rows, cells, rowDefs, merges = [] }: Sheet): SheetLine[] {
+function linesOf({ rows, cells, rowDefs, merges = [], conditionalRules = [] }: Sheet): SheetLine[] {
   const formats = new Map<string, NumberFormat>();
   const formatOf = (code: string) =>
     formats.get(code) ?? (formats.set(code, new NumberFormat(code)).get(code) as NumberFormat);
@@ -88,32 +99,50 @@ function linesOf({ rows, cells, rowDefs, merges = [] }: Sheet): SheetLine[] {
     for (const row of table.slice(startRow + 1, endRow + 1))
       row[startCol] = { text: "", ...row[startCol], joinsTheRowAbove: true };
   }
-  markArrays(
-    table,
-    [...(cells?.values() ?? [])].flatMap(({ formulaType, formulaRef = "" }) =>
-      formulaType === "array" ? formulaRef : [],
-    ),
-  );
+  const cover = coverOf(table);
+  const change = (ranges: string, changed: (cell: StoredCell, value: CellValue) => StoredCell) => {
+    for (const [row, place] of cover(ranges)) {
+      const stored = table[row] as StoredCell[];
+      stored[place] = changed(stored[place] ?? { text: "" }, rows[row]?.[place] ?? null);
+    }
+  };
+  // Only the first cell of an array formula's range says that it is one.
+  for (const { formulaType, formulaRef = "" } of cells?.values() ?? [])
+    if (formulaType === "array") change(formulaRef, (cell) => ({ ...cell, isFormula: true }));
+  const rules = conditionalRules.flatMap(({ range, style }) => (style?.numFmt ? { range, code: style.numFmt } : []));
+  if (new Set(rules.map(({ code }) => code)).size > MAX_CONDITIONAL_FORMATS)
+    throw new RangeError("it has too many conditional formats of numbers");
+  for (const { range, code } of rules) change(range, (cell, value) => withConditional(cell, value, formatOf(code)));
   return table.map((stored, index) => ({
     number: index + 1,
     cells: Array.from(stored, (cell) => trimmed(cell?.text ?? "")),
     stored,
-    isHidden: rowDefs?.get(index)?.hidden === true,
+    isHidden: rowDefs?.get(index)?.hidden === true || rowDefs?.get(index)?.height === 0,
   }));
 }
 
-/** Only the first cell of an array formula's range says that it is one. */
-function markArrays(table: StoredCell[][], ranges: readonly string[]): void {
+/** Gives a function that lists the rows and places of ranges such as "B2:B9 D:D", as far as the table has rows and columns. */
+function coverOf(table: readonly StoredCell[][]): (ranges: string) => Generator<[number, number]> {
   const placeOf = (letters: string) =>
     [...letters].reduce((sum, letter) => 26 * sum + letter.charCodeAt(0) - 64, 0) - 1;
-  let marked = 0;
-  for (const range of ranges) {
-    const [, left = "", top = 1, right = "", bottom = 0] = ARRAY_RANGE.exec(range) ?? [];
-    for (const row of table.slice(Number(top) - 1, Number(bottom))) {
-      for (let place = placeOf(left); place <= placeOf(right); place++) {
-        if (++marked > MAX_CELLS_OF_ARRAYS) throw new RangeError("its array formulas cover too many cells");
-        row[place] = { text: "", ...row[place], isFormula: true };
+  const width = table.reduce((most, row) => Math.max(most, row.length), 0);
+  let covered = 0;
+  const count = () => {
+    if (++covered > MAX_COVERED_CELLS)
+      throw new RangeError("its array formulas and conditional formats cover too many cells");
+  };
+  return function* (ranges) {
+    for (const range of ranges.split(" ")) {
+      count();
+      const [found, left = "", top = "", right = left, bottom = top] = RANGE.exec(range.replaceAll("$", "")) ?? [];
+      const endRow = found ? Math.min(table.length, Number(bottom || table.length)) : 0;
+      const [start, end] = [Math.max(0, placeOf(left)), right ? Math.min(width, placeOf(right) + 1) : width];
+      for (let row = Math.max(0, Number(top) - 1); row < endRow && start < end; row++) {
+        for (let place = start; place < end; place++) {
+          count();
+          yield [row, place];
+        }
       }
     }
-  }
+  };
 }

@@ -46,7 +46,17 @@ record XlsxCell(
         if (cell == null) {
             return EMPTY;
         }
-        NumberFormat format = cell.format();
+        XlsxCell own = inFormat(cell.format(), cell, row, column);
+        for (NumberFormat format : cell.conditionalFormats()) {
+            XlsxCell other = inFormat(format, cell, row, column);
+            if (other.mayShowOtherwise || !other.text.equals(own.text)) {
+                return new XlsxCell(own.text, true, own.number, cell, row, column);
+            }
+        }
+        return own;
+    }
+
+    private static XlsxCell inFormat(NumberFormat format, StoredCell cell, int row, int column) {
         if (!(cell.value() instanceof Double stored)) {
             String text = cell.value() == null ? "=" : cell.value().toString();
             boolean isChanged = format.shown(text)
@@ -97,18 +107,25 @@ record XlsxCell(
 
     /** A format can round, scale or hide a number, or add a sign or a currency, and its author has seen only the outcome. */
     void requireShownAs(long amount, Unit unit) {
-        if (stored == null
-                || stored.value() == null
-                || stored.format().isGeneral()
-                || (number == null && !mayShowOtherwise)) {
+        if (stored == null || stored.value() == null || (number == null && !mayShowOtherwise)) {
             return;
         }
-        Optional<String> shown = stored.format().shown(stored.value()).map(SheetLine::trimmed);
-        boolean isRed = amount < 0 && stored.format().showsDebtsInRed();
+        requireShownAs(amount, unit, stored.value(), stored.format(), "its format shows");
+        for (NumberFormat format : stored.conditionalFormats()) {
+            requireShownAs(amount, unit, stored.value(), format, "a conditional format may show");
+        }
+    }
+
+    private void requireShownAs(long amount, Unit unit, Object value, NumberFormat format, String culprit) {
+        if (format.isGeneral()) {
+            return;
+        }
+        Optional<String> shown = format.shown(value).map(SheetLine::trimmed);
+        boolean isRed = amount < 0 && format.showsDebtsInRed();
         if (shown.filter(seen -> says(seen, amount, unit) || (isRed && says(seen, -amount, unit)))
                 .isEmpty()) {
             throw new IllegalArgumentException(new CellAddress(row, column) + " holds " + unit.format(amount)
-                    + ", but its format shows "
+                    + ", but " + culprit + " "
                     + shown.map(seen -> "'" + seen + "'").orElse("something else")
                     + ": correct it, or format it as a plain number");
         }

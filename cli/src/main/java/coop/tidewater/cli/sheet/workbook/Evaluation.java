@@ -43,6 +43,13 @@ final class Evaluation extends BaseXSSFEvaluationWorkbook {
     private static final Pattern OF_ANOTHER_FILE = Pattern.compile("(?<![\\w\\]\\[])\\[\\d+]");
     private static final Pattern TOTAL_OF_ITS_TABLE = Pattern.compile("^SUBTOTAL\\(\\d+,(?=\\[)");
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
+    private static final Pattern NO_REFERENCE = Pattern.compile("\"[^\"]*\"|'[^']*'|\\[[^]]*]");
+
+    /** A cell, or the end of a range of whole rows or columns, that lacks a dollar sign. */
+    private static final Pattern RELATIVE =
+            Pattern.compile("(?i)(?<![\\w$.])(\\$?[A-Z]{1,3}\\d+|[A-Z]{1,3}\\$\\d+)(?![\\w.(!])"
+                    + "|(?<![\\w$.])([A-Z]{1,3}|\\d+):|:([A-Z]{1,3}|\\d+)(?![\\w$.(!])");
+
     private static final SharedFormula SHARED = new SharedFormula(SpreadsheetVersion.EXCEL2007);
 
     /** Its message goes after "the formula". */
@@ -165,6 +172,11 @@ final class Evaluation extends BaseXSSFEvaluationWorkbook {
 
         @Override
         public Ptg[] getNameDefinition() {
+            // The library would read it as from A1, whichever cell uses the name.
+            if (RELATIVE.matcher(NO_REFERENCE.matcher(formula).replaceAll("_")).find()) {
+                throw new UnfitException(
+                        "depends on the name " + text + ", whose relative reference cannot be evaluated here");
+            }
             return FormulaParser.parse(fit(formula), book, FormulaType.NAMEDRANGE, sheet);
         }
 

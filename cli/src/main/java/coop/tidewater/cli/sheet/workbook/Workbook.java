@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.poi.ooxml.POIXMLTypeLoader;
 import org.apache.poi.openxml4j.opc.PackagePart;
 import org.apache.poi.xssf.usermodel.XSSFTable;
 import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTDefinedName;
+import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTDxf;
 import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTNumFmt;
 import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTSheet;
 import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTStylesheet;
@@ -37,6 +39,7 @@ public final class Workbook implements AutoCloseable {
     private final List<Long> formatIdsByStyle = new ArrayList<>();
     private final Map<Long, String> formatCodes = new HashMap<>();
     private final Map<Long, NumberFormat> formats = new HashMap<>();
+    private final List<Optional<NumberFormat>> formatsByRuleStyle = new ArrayList<>();
     private final Map<Integer, Worksheet> loaded = new HashMap<>();
     private final List<String> sharedTexts = new ArrayList<>();
     private long cells;
@@ -72,6 +75,12 @@ public final class Workbook implements AutoCloseable {
         if (styles.isSetCellXfs()) {
             for (CTXf style : styles.getCellXfs().getXfArray()) {
                 formatIdsByStyle.add(style.getNumFmtId());
+            }
+        }
+        if (styles.isSetDxfs()) {
+            for (CTDxf style : styles.getDxfs().getDxfArray()) {
+                formatsByRuleStyle.add(Optional.ofNullable(style.getNumFmt())
+                        .map(format -> NumberFormat.of((int) format.getNumFmtId(), format.getFormatCode(), dayZero())));
             }
         }
     }
@@ -166,6 +175,11 @@ public final class Workbook implements AutoCloseable {
         return formats.computeIfAbsent(
                 style < formatIdsByStyle.size() ? formatIdsByStyle.get(style) : 0L,
                 id -> NumberFormat.of(id.intValue(), formatCodes.get(id), dayZero()));
+    }
+
+    /** For the style of a conditional format's rule. Most only give a colour. */
+    Optional<NumberFormat> formatOfRule(int style) {
+        return style < formatsByRuleStyle.size() ? formatsByRuleStyle.get(style) : Optional.empty();
     }
 
     LocalDate dayZero() {

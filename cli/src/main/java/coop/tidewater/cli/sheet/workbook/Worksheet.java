@@ -84,6 +84,26 @@ public final class Worksheet {
         rows.get(row)[column] = cell;
     }
 
+    void formatConditionally(CellRangeAddress range, NumberFormat format) {
+        for (int row = Math.max(0, range.getFirstRow()); row < endOf(range.getLastRow(), height()); row++) {
+            @Nullable StoredCell[] cells = rows.get(row);
+            book.makeRoomFor(1);
+            for (int column = Math.max(0, range.getFirstColumn());
+                    column < endOf(range.getLastColumn(), cells.length);
+                    column++) {
+                StoredCell cell = cells[column];
+                book.makeRoomFor(
+                        1 + (cell == null ? 0 : cell.conditionalFormats().size()));
+                cells[column] = cell == null ? null : cell.withConditional(format);
+            }
+        }
+    }
+
+    /** @param last -1 in a range of whole rows or columns */
+    private static int endOf(int last, int size) {
+        return last < 0 ? size : Math.min(last + 1, size);
+    }
+
     void hideRow(int row) {
         requireWithinBounds(row, 0);
         hiddenRows.set(row);

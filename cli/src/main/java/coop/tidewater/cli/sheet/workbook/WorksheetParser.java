@@ -70,17 +70,41 @@ final class WorksheetParser {
             case "row" -> {
                 row = number("r", row + 2) - 1;
                 column = -1;
-                if (isHidden()) {
+                if (isSet("hidden") || (isSet("customHeight") && isZero("ht"))) {
                     sheet.hideRow(row);
                 }
             }
             case "col" -> {
-                if (isHidden()) {
+                if (isSet("hidden") || isZero("width")) {
                     sheet.hideColumns(number("min", 1) - 1, number("max", 1) - 1);
                 }
             }
             case "mergeCell" -> sheet.merge(CellRangeAddress.valueOf(attribute("ref")));
+            case "conditionalFormatting" -> readConditionalFormats(sheet);
             default -> {}
+        }
+    }
+
+    /** They come after the cells. In an extension, the format and the ranges are elements. */
+    private void readConditionalFormats(Worksheet sheet) throws XMLStreamException {
+        String ranges = attribute("sqref");
+        var formats = new ArrayList<NumberFormat>();
+        while (isWithin("conditionalFormatting")) {
+            switch (xml.getLocalName()) {
+                case "cfRule" ->
+                    book.formatOfRule(number("dxfId", Integer.MAX_VALUE)).ifPresent(formats::add);
+                case "numFmt" ->
+                    formats.add(NumberFormat.of(
+                            number("numFmtId", 0), xml.getAttributeValue(null, "formatCode"), book.dayZero()));
+                case "sqref" -> ranges = xml.getElementText();
+                default -> {}
+            }
+        }
+        for (NumberFormat format : formats) {
+            for (String range : ranges.strip().split("\\s+", -1)) {
+                book.makeRoomFor(1);
+                sheet.formatConditionally(CellRangeAddress.valueOf(range), format);
+            }
         }
     }
 
@@ -194,8 +218,12 @@ final class WorksheetParser {
         return true;
     }
 
-    private boolean isHidden() {
-        return attribute("hidden").equals("1") || attribute("hidden").equals("true");
+    private boolean isSet(String name) {
+        return attribute(name).equals("1") || attribute(name).equals("true");
+    }
+
+    private boolean isZero(String name) {
+        return !attribute(name).isEmpty() && Double.parseDouble(attribute(name)) == 0;
     }
 
     private int number(String name, int otherwise) {
