@@ -90,8 +90,9 @@ export class Resident extends Member {
     return Person.arrive(browser, network, { key: this.keyName, ...PHONE, ...options });
   }
 
-  /** Ends once every node has it, since a page may ask any. */
+  /** Begins once every node has what the member's pages have done, or it might take a number of theirs. Ends once every node has this. */
   async does(operation: Operation): Promise<bigint> {
+    await this.town.network.settle();
     const created = await done(this, operation);
     await this.town.network.reach(this.client.position);
     return created;
