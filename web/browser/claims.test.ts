@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { changeClaim, Dues, salted } from "../src/index.ts";
+import { changeClaim, Dues, paymentOf, salted } from "../src/index.ts";
 import { Person } from "./person.ts";
 import { type Resident, test } from "./town.ts";
 
@@ -122,6 +122,26 @@ test("officers pay an invoice in two equal parts, and are asked before the secon
   await agree(anns);
   await town.network.settle();
   expect((await mill.state())?.balance).toBe(100n);
+});
+
+test("an officer who comes late to a part that the others have paid is asked too", async ({ town }) => {
+  const [ann, ben, bakery, mill] = [await town.enrol(), await town.enrol(), await town.enrol(), await town.enrol(0n)];
+  await bakery.names([ann, ben], 0n);
+  await mill.does(changeClaim(mill.account, "bill", { party: bakery.account, name: "Flour", amount: 100n }));
+  const debt = { kind: "invoice", creditor: mill.account, name: "Flour", debtor: bakery.account, secret: 0n } as const;
+  const acceptance = changeClaim(bakery.account, "accept", { party: mill.account, name: "Flour", amount: 100n });
+  for (const step of [acceptance, paymentOf(bakery.account, debt, 0n, 30n)])
+    for (const officer of [ann, ben]) await officer.act(step);
+
+  const anns = await ann.phone();
+  await anns.open("Keys");
+  await anns.submit({ "Of which account": bakery.number }, "Show it");
+  await anns.unfold("Approve an invoice");
+  await anns.submit(
+    { "The invoice's number": "Flour", "Who sent it": mill.number, "Its sum": "30" },
+    "Check the invoice",
+  );
+  await expect(anns.dialog).toContainText(/An equal amount has been paid.*70 credits is still left.*Pay once more/);
 });
 
 test("a member closes the account in two steps, saves all of it, and is admitted again", async ({ town }) => {

@@ -51,6 +51,13 @@ async function leftAfterAnEqual(
   return namedAmong(await payableBy(session, treasury, recipient), reference).reduce((sum, { left }) => sum + left, 0n);
 }
 
+const equalWarning = (left: bigint) =>
+  left > 0n && (
+    <Warning key="equal">
+      {`An equal amount has been paid under that name, and ${credits(left)} is still left. Go on only if you mean to pay another part or month.`}
+    </Warning>
+  );
+
 async function questionOf(
   session: Session,
   treasury: bigint,
@@ -82,13 +89,18 @@ export async function reviewTreasurysDebt(
   const operation = paymentOf(treasury, debt, paid, amount);
   const older = session.connection.hasDebts ? undefined : inVersion3(operation, session.account);
   if (older?.kind === "payFrom") return reviewByName(session, treasury, { ...older, reference: debt.name }, older.made);
+  const terms = { recipient: debt.creditor, amount, reference: debt.name };
+  // An officer may come to a part after the others have paid it, and would begin a vote on the next.
+  const left = paid >= amount ? await leftAfterAnEqual(session, treasury, terms).catch(() => 0n) : 0n;
   const details = [
     <p key="debt">
       For <bdi>{debtWords(debt)}</bdi>
       {paid > 0n && `, of which ${credits(paid)} is paid`}.
     </p>,
+    equalWarning(left),
   ];
-  return questionOf(session, treasury, { recipient: debt.creditor, amount }, details, () => operation);
+  const question = await questionOf(session, treasury, terms, details, () => operation);
+  return left > 0n ? { ...question, button: "Pay once more" } : question;
 }
 
 /**
@@ -111,11 +123,7 @@ export async function reviewByName(
     <p key="reference">
       For <bdi>“{reference}”</bdi>.
     </p>,
-    left > 0n && (
-      <Warning key="equal">
-        {`An equal amount has been paid under that name, and ${credits(left)} is still left. Go on only if you mean to pay another part or month.`}
-      </Warning>
-    ),
+    equalWarning(left),
   ];
   const choice = offers && debtChoice(offers, invoice, details);
   const question = await questionOf(session, treasury, invoice, choice ? [choice.view] : details, () => {

@@ -75,6 +75,7 @@ final class DebtJudge {
 
     void check(List<Action> sent, Receipts receipts) {
         Map<Hash, Action> byId = sent.stream().collect(Collectors.toMap(Action::id, action -> action));
+        model.haveQuotasBeenFull |= areQuotasFull;
         Instant now = Instant.ofEpochMilli(folk.nowMillis());
         for (int i = 0; i < receipts.size(); i++) {
             Action action = byId.get(receipts.actionId(i));
@@ -123,7 +124,8 @@ final class DebtJudge {
                 compare(
                         asked.debt().getClass().getSimpleName(),
                         verdict,
-                        model.payDebt(asked).or(Verdict.APPROVED, isFirstOfficer));
+                        (asked.payer() == signer ? model.payDebt(asked) : model.payDebtFromTreasury(asked))
+                                .or(Verdict.APPROVED, isFirstOfficer));
             case Operation.Collect collect -> {
                 Access payer = folk.access(collect.payer());
                 compare(

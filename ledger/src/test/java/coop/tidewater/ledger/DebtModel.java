@@ -77,6 +77,7 @@ final class DebtModel {
     private long nowMillis;
 
     long lastSecondOfVersion1 = -1;
+    boolean haveQuotasBeenFull;
 
     ModelTab tab(long debtor, long creditor, String name) {
         return tabs.computeIfAbsent(
@@ -163,6 +164,20 @@ final class DebtModel {
         };
     }
 
+    /** If the treasury owes more under that name, its terms are recorded as a request's are. */
+    ModelAnswer payDebtFromTreasury(Operation.PayDebt asked) {
+        ModelTab tab = tab(asked.payer(), asked.debt().creditor(), asked.debt().name());
+        boolean isItsClaim = switch (asked.debt()) {
+            case Invoice invoice -> invoice.debtor() == asked.payer();
+            case Refund _, Month _ -> true;
+            case coop.tidewater.protocol.claim.Debt.Request _ -> false;
+        };
+        return isItsClaim && tab.payable(false).stream().mapToLong(Debt::left).sum() > asked.amount()
+                ? payDebt(asked)
+                        .then(() -> paidRequests.merge(new Request(tab, asked.amount()), nowMillis / 1000, Math::max))
+                : payDebt(asked);
+    }
+
     private ModelAnswer payPart(Operation.PayDebt asked, Debt debt) {
         if (debt == null || !debt.isOpen()) {
             return only(debt == null ? Verdict.NO_SUCH_CLAIM : Verdict.ALREADY_PAID);
@@ -183,7 +198,8 @@ final class DebtModel {
         }
         ModelAnswer answer = payPart(asked, debt).then(() -> tab.months.put(month, debt));
         if (debt.isSettled()) {
-            boolean mayLackItsRecord = month < ModelTab.firstOpenMonth(nowMillis)
+            boolean mayLackItsRecord = (month < ModelTab.firstOpenMonth(nowMillis)
+                            && (haveQuotasBeenFull || debt.isForgottenAt(nowMillis)))
                     || debt.lastChangeDay <= Duration.ofSeconds(datedFromSecond).toDays();
             return mayLackItsRecord ? answer.or(notOwed) : answer;
         }
@@ -365,7 +381,7 @@ final class DebtModel {
         }
         answer = answer.or(
                 Verdict.CANNOT_TELL,
-                isInVersion4() && ((!isBare && mayHaveForgotten(payer)) || hasSettledAnUnknownRent(payer)));
+                isInVersion4() && ((!isBare && isOrdinary(tab) && mayHaveForgotten(payer)) || hasSettledAnUnknownRent(payer)));
         return isBare
                 ? answer
                 : answer.then(() ->

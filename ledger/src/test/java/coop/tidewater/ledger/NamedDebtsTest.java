@@ -15,6 +15,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.claim.PaidLink;
@@ -112,6 +113,30 @@ class NamedDebtsTest extends TenantAndLandlord {
                 .containsExactly(new Motion.PayDebt(month(FEBRUARY), 0, 10));
         assertThat(List.of(approve(5, JANUARY, 0, 10), approve(5, JANUARY, 10, 10), approve(6, JANUARY, 10, 10)))
                 .containsExactly(Verdict.PAID_MEANWHILE, Verdict.APPROVED, DONE);
+    }
+
+    @Test
+    void whatOfficersHavePaidByNamingItIsNotPaidAgainByItsTerms() {
+        rentAsTreasury();
+        bill(LANDLORD, TENANT, "No. 7", 80);
+        passUntil(FEBRUARY);
+        assertThat(List.of(
+                        byQuorum(new Operation.PayDebt(TENANT, INVOICE, 0, 20, false)),
+                        byQuorum(new Operation.PayDebt(TENANT, month(JANUARY), 0, 30, false))))
+                .containsOnly(DONE);
+        passDays(1);
+        long code = new ClaimCode(TENANT, 0).asMade();
+        var part = new Operation.PayRequest(LANDLORD, 20, "no.7", code);
+
+        assertThat(List.of(
+                        byOfficers(part, 0),
+                        byOfficers(new Operation.PayRequest(LANDLORD, 20, "No. 7", 0), 0),
+                        byOfficers(new Operation.PayRequest(LANDLORD, 30, "Rent", code), 0)))
+                .containsOnly(Verdict.CLAIM_EXISTS);
+        assertThat(List.of(byOfficers(part, 60), byQuorum(new Operation.PayDebt(TENANT, INVOICE, 40, 20, false))))
+                .as("equal parts that say what is left, or paid")
+                .containsOnly(DONE);
+        assertThat(received()).isEqualTo(90);
     }
 
     private Verdict approve(long officer, long month, long paid, long amount) {

@@ -159,6 +159,20 @@ class OwedOrPaidTest extends TenantAndLandlord {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "v4-trying-the-book-of-debts: only a later action tells the landlord's tree",
+            withExceptions = AssertionError.class)
+    void aRentThatADelayedMotionHasEndedLeavesItsLandlordsList() {
+        perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
+        grant("Rent", 30, JANUARY);
+        becomeTreasury();
+        town.pass(DELAY.toMillis());
+        bill(LANDLORD, 9, "No. 7", 1);
+
+        assertThat(Town.list(ledger, Sorts.TENANTS, LANDLORD, 0L)).isEmpty();
+    }
+
+    @Test
     void aTenantWhoHasBecomeATreasuryPaysItsArrearsOnce() {
         perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
         grant("Rent", 30, JANUARY);

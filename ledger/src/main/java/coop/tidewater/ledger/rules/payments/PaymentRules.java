@@ -67,7 +67,7 @@ public final class PaymentRules {
     public Outcome payDebt(ActingAccount signer, Operation.PayDebt asked) {
         return asked.payer() == signer.number()
                 ? byMember(signer, asked, () -> settlements.of(asked))
-                : byTreasury(signer, asked, asked.motion(), () -> settlements.of(asked));
+                : byTreasury(signer, asked, asked.motion(), () -> settlements.ofTreasury(asked));
     }
 
     public Outcome payRequest(ActingAccount payer, Operation.PayRequest asked) {

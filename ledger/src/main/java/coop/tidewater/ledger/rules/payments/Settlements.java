@@ -7,6 +7,7 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Book;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.claim.PaidLink;
 import java.util.OptionalLong;
@@ -29,6 +30,20 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
                         : ofTerms(asked.payer(), request, Searched.everythingIf(asked.searched()), payment);
             }
         };
+    }
+
+    /** A bookkeeper or an older program asks for the same by its terms alone, which would pay as much again of what is still owed. */
+    Settlement ofTreasury(Operation.PayDebt asked) {
+        Settlement payment = of(asked);
+        if (payment.isRefused()
+                || !(asked.debt() instanceof Debt.Claimed debt)
+                || debt.keyFor(asked.payer()).party() != asked.payer()) {
+            return payment;
+        }
+        var terms = new Debt.Request(debt.creditor(), ClaimReference.of(debt.name()), asked.amount(), 0);
+        return byName(asked.payer()).owedUnder(terms.transfer()) > asked.amount()
+                ? requests.withTerms(asked.payer(), terms, payment)
+                : payment;
     }
 
     /** @param paid what the payer takes to be paid so far, if it says */
