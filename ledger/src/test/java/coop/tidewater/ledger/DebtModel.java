@@ -381,7 +381,8 @@ final class DebtModel {
         }
         answer = answer.or(
                 Verdict.CANNOT_TELL,
-                isInVersion4() && ((!isBare && isOrdinary(tab) && mayHaveForgotten(payer)) || hasSettledAnUnknownRent(payer)));
+                isInVersion4()
+                        && ((!isBare && isOrdinary(tab) && mayHaveForgotten(payer)) || hasSettledAnUnknownRent(payer)));
         return isBare
                 ? answer
                 : answer.then(() ->

@@ -198,7 +198,9 @@ public final class Acting {
                                             : "";
                                 case REQUEST_TOO_OLD -> ". Ask the payee for a new link";
                                 case CLAIM_EXISTS ->
-                                    done.action().credit().isPresent() ? ". Pay it with 'commons claim pay'" : "";
+                                    done.action().credit().isPresent()
+                                            ? ". Pay it with 'commons claim pay', and a further equal part with --paid"
+                                            : "";
                                 case MANDATE_EXISTS -> ". To replace it, first end it with 'commons mandate cancel'";
                                 case BANNED -> ". A moderator can lift that with 'commons space remove --lift-ban'";
                                 case UNSEEN_NAME -> ", by --public";
