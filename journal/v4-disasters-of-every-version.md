@@ -24,4 +24,4 @@ Of the seeds 1 to 120, 36, 40 and 44 began in the versions 2, 3 and 4. They had 
 Once actions named their history, 26 of the seeds 1 to 64 failed, with every node serving. The simulated member had signed its probe while no node served, and sent that expired action for all 60 s.
 It now signs again when it hears of a rescue, as the guarantees say that a client must, within the same time. All 64 pass.
 
-**Fresh seeds.** The 500 from 14000000 passed, before version 4 had its rules for rescues.
+**Fresh seeds.** The 500 from 14000000 passed, before version 4 had its rules for rescues. With those, the 100 from 14100000 passed. The 2,000 that we aimed at have not run.
