@@ -3,6 +3,10 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
@@ -10,6 +14,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
@@ -66,7 +71,7 @@ final class Payer {
         }
     }
 
-    /** Every payment has one position of its own, and every node agrees on all of them and on the result. */
+    /** Every payment has one position of its own, the others are those of stalls, and every node agrees on all of them and on the result. */
     void stopAndCheck() throws InterruptedException {
         thread.interrupt();
         thread.join();
@@ -75,19 +80,38 @@ final class Payer {
                 .map(Receipt::inclusion)
                 .toList();
         long count = given.size();
-        assertThat(given.stream().map(Inclusion::position).sorted().toList())
-                .isEqualTo(LongStream.rangeClosed(1, count).boxed().toList());
+        var positions = new TreeSet<>(given.stream().map(Inclusion::position).toList());
+        assertThat(positions).hasSameSizeAs(given);
+        long last = positions.isEmpty() ? 0 : positions.last();
+        var others = new TreeSet<>(LongStream.rangeClosed(1, last).boxed().toList());
+        others.removeAll(positions);
+        assertAreOfStalls(others);
 
         var stateHashes = new HashSet<Hash>();
         for (int id = 0; id < windows.size(); id++) {
-            var payee = network.insist(id, node -> node.read(new Query.OfAccount(TestNetwork.PAYEE), count));
+            var payee = network.insist(id, node -> node.read(new Query.OfAccount(TestNetwork.PAYEE), last));
             assertThat(payee.join().value().orElseThrow().balance()).isEqualTo(count);
-            stateHashes.add(network.insist(id, node -> node.stateHashAt(count)).join());
+            stateHashes.add(network.insist(id, node -> node.stateHashAt(last)).join());
             for (int from = 0; from < count; from += WINDOW_PER_NODE) {
                 assertRemembers(id, given.subList(from, Math.min(given.size(), from + WINDOW_PER_NODE)));
             }
         }
         assertThat(stateHashes).hasSize(1);
+    }
+
+    private void assertAreOfStalls(TreeSet<Long> positions) {
+        for (long height = 1; !positions.isEmpty(); ) {
+            long from = height;
+            for (Block block : network.insist(0, node -> node.blocks(from)).join()) {
+                BlockHeader header = block.header();
+                if (!positions.isEmpty() && positions.first() <= header.position()) {
+                    assertThat(positions.pollFirst()).isEqualTo(header.position());
+                    assertThat(BlockBody.of(block).ruling()).contains(Ruling.ofUpkeep(header.height()));
+                    assertThat(header.endsEpoch()).isFalse();
+                }
+                height = header.height() + 1;
+            }
+        }
     }
 
     private void assertRemembers(int id, List<Inclusion> given) {
