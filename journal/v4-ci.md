@@ -15,7 +15,7 @@ All figures are real, from single runs on a machine that other work crowded (a l
 | The quick compiler | The same five, in one JVM | 89 s | 61 s |
 | | One browser test | 143 s | 110 s |
 | The browser tests' nodes get 1,000 MB, not 1,024, and so do not warm up for a peak | The same test | 110 s | 66 s |
-| Mutants have no control runs where the same run tests their classes | | 146 JVMs | none; not timed |
+| Mutants have no control runs where the same run tests their classes | | 146 JVMs | none; not timed, and taken back |
 | `VisitorsTest` starts first, on four cores that no other job uses | | about 240 s at the end | 165 s beside the rest |
 
 The subcommands and the warm-up were found by profiling, and gain more than anything that was planned. Half of `SlipsTest`'s samples were in picocli, and a fifth in the vectors' self-test and the rehearsal.
@@ -62,7 +62,7 @@ That is about 480 processor-minutes once the browser's gain is counted, or 15 mi
 
 A split class loses nothing, since its last part runs whatever the others do not name. In JUnit's dry run of a later commit, the 130 jobs found 2,174 plain tests and 564 classes and parameterized tests, exactly as a scan of all modules does.
 
-A mutant's control used to run only its own methods. Now the whole class passes in the same run instead, so a test that fails only when it runs alone would be taken for a catch. `lab/mutants/run` still runs the controls.
+For a while a mutant's control was its whole class in the same run, so a test that fails only when it runs alone would have been taken for a catch. The [second reading](v4-first-check-of-the-promises.md) brought the controls back.
 
 ## What that run found
 

@@ -64,7 +64,7 @@ final class Checks {
         String tag = excludedTag != null ? excludedTag : isQuick ? "long" : "none";
         jobs.addAll(new JavaTests(properties, tag).jobsFor(classes));
         if (names.contains(Mutants.STAGE)) {
-            jobs.addAll(Mutants.jobsFor(Mutants.names(), tag.equals("none") ? classes : List.of()));
+            jobs.addAll(Mutants.jobsFor(Mutants.names()));
         }
         return Stages.withSetUp(jobs, scripts);
     }

@@ -170,7 +170,7 @@ final class Mutants {
         if (names.isEmpty()) {
             names.addAll(names());
         }
-        System.exit((onlyChecks ? canPlant(names) : Scheduler.run(jobsFor(names, List.of()))) ? 0 : 1);
+        System.exit((onlyChecks ? canPlant(names) : Scheduler.run(jobsFor(names))) ? 0 : 1);
     }
 
     static List<String> names() {
@@ -180,8 +180,11 @@ final class Mutants {
                 .toList();
     }
 
-    /** @param tested classes that the same run tests without mutants, and which therefore need no control here */
-    static List<Job> jobsFor(List<String> names, List<TestClass> tested) {
+    /**
+     * Each test also runs as a control: in the same way, but without its mutant. That its class passes among others, or with
+     * another compiler, does not show that the mutant is what fails it here.
+     */
+    static List<Job> jobsFor(List<String> names) {
         var jobs = new ArrayList<Job>();
         var controlled = new HashSet<Tests>();
         for (String name : names) {
@@ -190,7 +193,7 @@ final class Mutants {
                 Mutant mutant = Mutant.parse(FOLDER.resolve(name + ".mutant"));
                 Tests tests = mutant.tests();
                 jobs.add(job(name, tests.kind(), time, folder -> mutant.tryOut(folder, name)));
-                if (!tested.containsAll(tests.classes()) && controlled.add(tests)) {
+                if (controlled.add(tests)) {
                     jobs.add(job(tests.name(), tests.kind(), time, tests::control));
                 }
             } catch (Miss | UncheckedIOException miss) {

@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment that names its debt, and what is paid of it, is made once from any number of devices. */
 class NamedDebtsTest extends TenantAndLandlord {
@@ -277,6 +278,22 @@ class NamedDebtsTest extends TenantAndLandlord {
         assertThat(links)
                 .map(link -> perform(TENANT, new Operation.PayRequest(LANDLORD, 1, link.name(), link.madeSecond())))
                 .containsOnly(Verdict.REQUEST_TOO_OLD, ALREADY_PAID);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v4-first-check-of-the-promises: a link's record goes, though a row can still name its terms",
+            withExceptions = AssertionError.class)
+    void aRowDoesNotRepeatALinkOfOver400DaysAgo() {
+        town.vote(ledger, new Change.Issue(TENANT, 2_000));
+        passDays(1);
+        byLink(newLink("Order 17", 1));
+        passDays(401);
+        for (int later = 0; later < 100; later++) {
+            byLink(newLink("No. " + later, 1));
+        }
+
+        assertThat(byRow("Bills", 1, "Order 17")).isNotEqualTo(DONE);
     }
 
     @Test

@@ -230,6 +230,24 @@ class PrivateDoorTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "v4-first-check-of-the-promises: a proof shows the whole page of a poll",
+            withExceptions = AssertionError.class)
+    void aVoterOutsideASpaceSeesNoPollOfAnotherRoll() {
+        long closesMillis = node.ledger.applied().timeMillis() + 3_600_000;
+        done(ANN, new Operation.CreateSpace("back room", false));
+        done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(ANN, CAI), true));
+        done(ANN, new Operation.OpenPoll(1, 0, Question.OF_ELECTION, 1, closesMillis));
+        done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(ANN, BEN), true));
+        var secret = new Question("Expel Cai?", List.of("Yes", "No"), 1);
+        done(ANN, new Operation.OpenPoll(1, 2, secret, 1, closesMillis));
+        var own = new Query.OfEntry<>(Sorts.POLLS, 1, 1L);
+        clientOf(CAI, KEY).read(own, 0).join();
+
+        assertThat(new String(node.ledger.read(own).proof().body(), ISO_8859_1)).doesNotContain(secret.text());
+    }
+
+    @Test
     void aPassOpensNothingAtAnotherAddressOrNetworkOrAfterItsTime() {
         Pass good = passOf(ANN, KEY);
         Pass forTheLiar = Pass.sign(node.network, "liar.example:8700", ANN, KEY, Long.MAX_VALUE);
