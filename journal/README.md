@@ -286,6 +286,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [The page asks](v4-the-page-asks.md) It offers the debts to a payee, in place of guessing from amounts and dates
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
+- [The first check of the promises](v4-first-check-of-the-promises.md) The second reading of version 4, and its runs under faults
 - [674](674-a-removed-device-read-on.md) A removed device read a closed space's later posts
 - [675](675-three-faults-of-a-private-door.md) Three faults of a private door
 - [676](676-a-spaces-hash-confirms-its-members.md) A space's hash confirmed a guess at its members
@@ -372,6 +373,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [One approval, and all invitations](v4-one-approval-and-all-invitations.md) Three things that the page could not say, because the ledger could not
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
+- [The first check of the promises](v4-first-check-of-the-promises.md) The second reading of version 4, and its runs under faults
 
 ## Bugs
 
