@@ -73,9 +73,11 @@ final class DebtModel {
     /** When version 4 began. Until then the model follows the manual of version 3. */
     private long datedFromSecond = Long.MAX_VALUE;
 
+    private long lastMonthOfVersion2 = -1;
     private long nowMillis;
 
     long lastSecondOfVersion1 = -1;
+    boolean haveQuotasBeenFull;
 
     ModelTab tab(long debtor, long creditor, String name) {
         return tabs.computeIfAbsent(
@@ -113,12 +115,15 @@ final class DebtModel {
     }
 
     private boolean hasSettledAnUnknownRent(long payer) {
-        return collectedInVersion1.entrySet().stream()
-                .anyMatch(
-                        rent -> rent.getKey().debtor == payer && rent.getValue() >= ModelTab.firstOpenMonth(nowMillis));
+        boolean mayHaveLostTheEarlierMonth = isInVersion4() && ModelTab.firstOpenMonth(nowMillis) < lastMonthOfVersion2;
+        return mayHaveLostTheEarlierMonth
+                || collectedInVersion1.entrySet().stream()
+                        .anyMatch(rent ->
+                                rent.getKey().debtor == payer && rent.getValue() >= ModelTab.firstOpenMonth(nowMillis));
     }
 
     void endVersion2() {
+        lastMonthOfVersion2 = ModelTab.lastOpenMonth(nowMillis);
         collectedInVersion1.keySet().removeIf(tab -> tab.rent != null && rentsOfVersion1.contains(tab.rent));
         tabs().toList().forEach(tab -> tab.endVersion2(nowMillis, reverseOf(tab)));
     }
@@ -159,6 +164,20 @@ final class DebtModel {
         };
     }
 
+    /** If the treasury owes more under that name, its terms are recorded as a request's are. */
+    ModelAnswer payDebtFromTreasury(Operation.PayDebt asked) {
+        ModelTab tab = tab(asked.payer(), asked.debt().creditor(), asked.debt().name());
+        boolean isItsClaim = switch (asked.debt()) {
+            case Invoice invoice -> invoice.debtor() == asked.payer();
+            case Refund _, Month _ -> true;
+            case coop.tidewater.protocol.claim.Debt.Request _ -> false;
+        };
+        return isItsClaim && tab.payable(false).stream().mapToLong(Debt::left).sum() > asked.amount()
+                ? payDebt(asked)
+                        .then(() -> paidRequests.merge(new Request(tab, asked.amount()), nowMillis / 1000, Math::max))
+                : payDebt(asked);
+    }
+
     private ModelAnswer payPart(Operation.PayDebt asked, Debt debt) {
         if (debt == null || !debt.isOpen()) {
             return only(debt == null ? Verdict.NO_SUCH_CLAIM : Verdict.ALREADY_PAID);
@@ -179,7 +198,8 @@ final class DebtModel {
         }
         ModelAnswer answer = payPart(asked, debt).then(() -> tab.months.put(month, debt));
         if (debt.isSettled()) {
-            boolean mayLackItsRecord = month < ModelTab.firstOpenMonth(nowMillis)
+            boolean mayLackItsRecord = (month < ModelTab.firstOpenMonth(nowMillis)
+                            && (haveQuotasBeenFull || debt.isForgottenAt(nowMillis)))
                     || debt.lastChangeDay <= Duration.ofSeconds(datedFromSecond).toDays();
             return mayLackItsRecord ? answer.or(notOwed) : answer;
         }
@@ -359,7 +379,10 @@ final class DebtModel {
             answer = only(Verdict.ALREADY_PAID)
                     .or(Verdict.CANNOT_TELL, mayHaveForgotten(payer) || hasRefundInDoubt(tab));
         }
-        answer = answer.or(Verdict.CANNOT_TELL, isInVersion4() && !isBare && mayHaveForgotten(payer));
+        answer = answer.or(
+                Verdict.CANNOT_TELL,
+                isInVersion4()
+                        && ((!isBare && isOrdinary(tab) && mayHaveForgotten(payer)) || hasSettledAnUnknownRent(payer)));
         return isBare
                 ? answer
                 : answer.then(() ->
