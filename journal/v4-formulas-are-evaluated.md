@@ -42,6 +42,6 @@ Of 69 everyday formulas that LibreOffice 7.4 had calculated, 64 pass. POI lacks 
 and Gnumeric give the same rows. No file from Excel itself was at hand. Of 340 other ways to save or type six pay runs and registers, none was misread by either reader. Three were refused though they meant the same: each had its amounts as exponents.
 So was one of 105 for the lists of a founding and an enrolment.
 
-**Not covered.** A conditional format can show another number than the cell's own. In TypeScript, a cell of a what-if data table is not known for a formula.
+Conditional formats, what-if tables and names with relative references were [mended afterwards](v4-trying-votes-keys-and-sheets.md).
 
 **Tests.** The shared cases from "a placeholder of a streaming writer" to "a chart in a tab of its own": 876a4b42 misread or wrongly refused 22 of them. `WorkbookLimitsTest` has the large and the hostile ones.

@@ -1,7 +1,7 @@
 /** Members vote, and replace a treasury's officers. */
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { drawRoll } from "../src/index.ts";
+import { drawRoll, forecast, NO_BOARD } from "../src/index.ts";
 import type { Person } from "./person.ts";
 import { test } from "./town.ts";
 
@@ -147,4 +147,18 @@ test("the notice of an election goes once it is lost", async ({ town }) => {
 
   await expect(anns.page.getByText("An election has been called.")).toBeVisible({ timeout: 14_000 });
   await expect(anns.page.getByText("An election has been called.")).toBeHidden({ timeout: 60_000 });
+});
+
+test("a review does not promise that a treasury with bylaws can be dissolved", async ({ town }) => {
+  const [treasury, ann, ben] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  await treasury.names([ann, ben], 0n);
+  const change = { kind: "vote", account: treasury.account, motion: { kind: "appoint", board: NO_BOARD } } as const;
+  const verdict = async () => (await forecast(ann.client, ann.account, ann.key.publicKey, change)).verdict;
+  const space = await ann.does({ kind: "createSpace", name: "Members", open: true });
+  const bylaws = { space, roll: await drawRoll(ann, space, [ann.account, ben.account]), quorum: 2n, seconds: 15n };
+  expect(await verdict()).toBe("done");
+
+  for (const officer of [ben, ann]) await officer.act({ kind: "adoptBylaws", treasury: treasury.account, bylaws });
+
+  expect(await verdict()).toBe("bylaws stand");
 });

@@ -17,6 +17,7 @@ import { NEWEST_VERSION } from "./blocks.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { queries } from "./queries.ts";
+import { sorts } from "./sorts.ts";
 
 import { asMoved, changeKeys, type Party, vote } from "./voter.ts";
 import { equal } from "./wire.ts";
@@ -71,10 +72,16 @@ export async function forecast(
   const others = [...new Set([signer, ...trustees])].filter((number) => number !== ward);
   const readings = others.length > 0 ? await client.readNewest(others.map(queries.card), trying) : [];
   const accounts = (number: bigint) => (number === ward ? first : readings[others.indexOf(number)])?.value;
-  return forecastFrom(accounts, first?.time ?? 0n, signer, key, change, client.verifier.version);
+  const version = client.verifier.version ?? NEWEST_VERSION;
+  const expected = forecastFrom(accounts, first?.time ?? 0n, signer, key, change, version);
+  const [present, appointed] = boards;
+  const dissolves = expected.verdict === "done" && present?.areOfficers && appointed?.areOfficers === false;
+  if (!dissolves || version < 4n || !first?.value) return expected;
+  const [constitution] = await client.readNewest([queries.entry(sorts.constitution, ward, true)], trying);
+  return constitution?.value?.bylaws ? describe(version, accessOf(first.value, first.time), "bylaws stand") : expected;
 }
 
-/** The same, for accounts that are at hand. */
+/** The same, for accounts that are at hand. It knows nothing of bylaws. */
 export function forecastFrom(
   accounts: (number: bigint) => Party["account"] | undefined,
   time: bigint,

@@ -84,6 +84,8 @@ class PollCommandsTest {
                 network.succeeds("election bylaws steward 1 0 --quorum 2 --as " + officer);
                 network.succeeds("mandate monthly Fee alice 10 --for steward --as " + officer);
             }
+            assertThat(network.succeeds("access guardians --for steward --dry-run --as alice"))
+                    .contains("it would be refused, because the members elect its officers");
             network.succeeds("election call steward 1 bob carol --as alice");
             assertThat(network.succeeds("account steward")).contains("elected by roll 0 of space 1", "an ELECTION");
             assertThat(terminal.succeeds("carol", "poll list 1")).contains("an ELECTION");

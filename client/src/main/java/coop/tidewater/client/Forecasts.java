@@ -1,13 +1,18 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.payments.Version1Forms;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Electorate;
 import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
+import coop.tidewater.protocol.tree.Sorts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +36,22 @@ public final class Forecasts {
                 other -> known.computeIfAbsent(
                         other, _ -> asAccount(Cards.of(client, other).join()).value()),
                 ward.block().timeMillis());
-        return Forecast.of(electorate, signer, key, change);
+        Forecast forecast = Forecast.of(electorate, signer, key, change);
+        boolean dissolves = forecast.verdict() == Verdict.DONE
+                && forecast.before().board().areOfficers()
+                && !forecast.finished().board().areOfficers();
+        return dissolves && hasBindingBylaws(client, number)
+                ? Forecast.refused(Verdict.BYLAWS_STAND, forecast.before())
+                : forecast;
+    }
+
+    private static boolean hasBindingBylaws(LedgerClient client, long treasury) {
+        return Version1Forms.versionOf(client.verifier()) > Version.THIRD
+                && client.readNewest(new Query.OfEntry<>(Sorts.CONSTITUTION, treasury, true))
+                        .join()
+                        .value()
+                        .flatMap(Constitution::bylaws)
+                        .isPresent();
     }
 
     private static Reading<Account> asAccount(Reading<AccountCard> card) {

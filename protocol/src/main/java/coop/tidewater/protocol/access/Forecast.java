@@ -74,7 +74,7 @@ public record Forecast(Verdict verdict, When when, Access before, Access next, A
                 : refused(result.verdict(), before);
     }
 
-    private static Forecast refused(Verdict verdict, Access before) {
+    public static Forecast refused(Verdict verdict, Access before) {
         return new Forecast(verdict, When.REFUSED, before, before, before);
     }
 
