@@ -283,7 +283,6 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [671](671-an-invitation-lapses.md) An invitation lapses
 - [672](672-closed-spaces.md) Closed spaces: key epochs, groups, and keys that travel as posts
 - [673](673-references-are-not-sealed-yet.md) Why references are not sealed yet
-- [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [The page asks](v4-the-page-asks.md) It offers the debts to a payee, in place of guessing from amounts and dates
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
 - [The first check of the promises](v4-first-check-of-the-promises.md) The second reading of version 4, and its runs under faults
@@ -371,6 +370,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [v4-frozen-rules](v4-frozen-rules.md) The rules of versions 2 and 3 as one frozen copy, joined to the live ledger by bytes
 - [v4-histories](v4-an-action-names-its-history.md) A rescue makes every earlier action expire
 - [v4-space-feeds](v4-a-chain-for-each-space.md) A space's actions are linked in their receipts, so that its feed can omit none
+- [Trying votes, keys and sheets](v4-trying-votes-keys-and-sheets.md) What held across outages and the upgrade, and four ways in which a workbook was misread
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [One approval, and all invitations](v4-one-approval-and-all-invitations.md) Three things that the page could not say, because the ledger could not
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true

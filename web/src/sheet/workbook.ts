@@ -11,6 +11,9 @@ const MAX_DEFLATE_RATIO = 1032;
 const RANGE = /^([A-Z]{0,3})(\d*)(?::([A-Z]{0,3})(\d*))?$/;
 const MAX_COVERED_CELLS = 5_000_000;
 const MAX_CONDITIONAL_FORMATS = 64;
+const WHAT_IF_TABLE = /<(\w+:)?f\s[^<>]*dataTable/;
+const NUMBER_FORMAT = /<(\w+:)?numFmt\s/;
+const DROPPED_RULE = /<(\w+:)?cfRule\s[^<>]*(timePeriod|[cC]ontainsErrors)/;
 
 export interface Worksheet {
   readonly name: string;
@@ -66,10 +69,15 @@ function requireSmall(file: Uint8Array): void {
 
 /** The library gives these cells as if they were typed, and shown as they are. */
 function requireNothingUnreported(file: Uint8Array): void {
-  for (const part of Object.values(unzipSync(file, { filter: ({ name }) => /worksheets\/[^/]*\.xml$/i.test(name) }))) {
+  const partsNamed = (pattern: RegExp) => Object.values(unzipSync(file, { filter: ({ name }) => pattern.test(name) }));
+  const rulesHaveFormats = partsNamed(/styles\d*\.xml$/i).some((part) =>
+    NUMBER_FORMAT.test(strFromU8(part).split(/<(?:\w+:)?dxfs\b/)[1] ?? ""),
+  );
+  for (const part of partsNamed(/worksheets\/[^/]*\.xml$/i)) {
     const xml = strFromU8(part);
-    if (/<(\w+:)?f\s[^<>]*dataTable/.test(xml)) throw new RangeError("its what-if table cannot be evaluated here");
-    if (/<(\w+:)?numFmt\s/.test(xml)) throw new RangeError("a conditional format of numbers cannot be read here");
+    if (WHAT_IF_TABLE.test(xml)) throw new RangeError("its what-if table cannot be evaluated here");
+    if (NUMBER_FORMAT.test(xml) || (rulesHaveFormats && DROPPED_RULE.test(xml)))
+      throw new RangeError("a conditional format of numbers cannot be read here");
   }
 }
 
