@@ -312,10 +312,11 @@ class SheetsTest {
         assertThat(network.fails(pay)).contains("--again 1");
         network.succeeds(pay + " --again 1");
         network.fails(pay + " --again 1");
-        // As version 1 paid a request.
+        String milk = network.succeeds("link request bob 5 --reference milk").strip();
         network.succeeds("pay bob 5 --reference milk --as alice");
-        network.fails("link pay "
-                + network.succeeds("link request bob 5 --reference milk").strip() + " 5 --as alice");
+        network.fails("link pay " + milk + " 5 --as alice");
+        assertThat(copyWalletTo("third", "alice").fails("third", "link pay " + milk + " 5 --as alice"))
+                .contains("--again");
         assertThat(network.succeeds("balance bob")).contains("1,025 credits");
     }
 

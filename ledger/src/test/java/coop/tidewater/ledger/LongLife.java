@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.execution.Rulebook;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -110,7 +111,10 @@ final class LongLife {
             while (waiting.isEmpty()) {
                 waiting.addAll(someDeeds());
             }
-            actionOf(waiting.remove()).ifPresent(actions::add);
+            // No node lets an action into a round whose version cannot read it.
+            actionOf(waiting.remove())
+                    .filter(Rulebook.of(ledger.roster())::reads)
+                    .ifPresent(actions::add);
         }
         return new Round(town.nowMillis(), actions, folk.oneIn(3) ? Town.holdsOfAll(ledger) : List.of());
     }
