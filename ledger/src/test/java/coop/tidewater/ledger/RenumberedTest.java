@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue gives up a newcomer's enrolment and a payment to her, and another newcomer is enrolled. */
 class RenumberedTest {
@@ -85,6 +86,19 @@ class RenumberedTest {
         assertThat(ledger.standing(lost))
                 .as("this history cannot know that it is over")
                 .isEqualTo(Standing.OTHER_HISTORY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bug-operate2-1: a bare number names no history", withExceptions = AssertionError.class)
+    void norDoesAnOldSheetPayAStrangerThen() {
+        long inTheSheet = enrol("erin", rescued());
+        Ledger ledger = town.open();
+        ledger.certify(Town.certified(ledger.restart(Hash.of(new byte[1]))));
+        long stranger = enrol("fred", ledger);
+
+        town.order(ledger, sign(historyOf(ledger), 1, Action.NO_EXPIRY, new Operation.Transfer(inTheSheet, 20)));
+
+        assertThat(ledger.account(stranger).orElseThrow().balance()).isZero();
     }
 
     @Test
