@@ -389,14 +389,20 @@ final class Town {
 
     /** Empty if it took no position. */
     Optional<Verdict> attempt(Ledger ledger, long signer, SigningKey key, Operation operation) {
-        Receipts receipts = order(ledger, actionIn(ledger, signer, key, operation));
-        return receipts.size() == 0
-                ? Optional.empty()
-                : Optional.of(receipts.outcome(0).verdict());
+        return outcomeOf(actionIn(ledger, signer, key, operation), ledger).map(Outcome::verdict);
+    }
+
+    /** Empty if it takes no position. The block after a stall has one all the same, which is not the action's. */
+    private Optional<Outcome> outcomeOf(Action action, Ledger ledger) {
+        Receipts receipts = order(ledger, action);
+        return receipts.size() > 0 && receipts.actionId(0).equals(action.id())
+                ? Optional.of(receipts.outcome(0))
+                : Optional.empty();
     }
 
     Outcome perform(Ledger ledger, long signer, Operation operation) {
-        return order(ledger, actionIn(ledger, signer, keyOf(signer), operation)).outcome(0);
+        return outcomeOf(actionIn(ledger, signer, keyOf(signer), operation), ledger)
+                .orElseThrow();
     }
 
     static <V> Map<Long, V> list(Ledger ledger, Sort<Long, V> sort, long owner) {
