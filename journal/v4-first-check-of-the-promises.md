@@ -10,12 +10,12 @@ It covered `lab/PROMISES.md`, the guarantees, `lab/outside`, the mutants, the sc
 **One check was looser, and is restored.** CI ran no control for a mutant whose test class ran elsewhere in it. But a mutant's run has only some methods, a JVM of its own and often another compiler, so a test that
 fails for one of those reasons would have counted as a catch. Each of about 160 tests has its control again.
 
-**Two promises had become narrower, though their words had not.** A promise is stated without its known limits, so a new limit weakens it unseen. Both are open, with an expected failure that was seen to fail at its last assertion.
+**Two promises had become narrower, though their words had not.** A promise is stated without its known limits, so a new limit weakens it unseen. Each has a test that was seen to fail at its last assertion. The first is mended for the most part, and the second is an expected failure.
 
-| Promise | What happens | Test | Ways to mend it |
+| Promise | What happens | Test | The mend |
 |---|---|---|---|
-| 80, privacy | A voter outside a private space reads their own poll, and its proof shows the whole page: there, another roll's question "Expel Cai?". By the guarantees it also shows others' ballots. Version 3 showed such a voter nothing. | `PrivateDoorTest.aVoterOutsideASpaceSeesNoPollOfAnotherRoll` | Let only those who elect officers read. That is a few lines, but an expelled voter could then not read the poll or their ballot's mark, against 103. The cause is that polls share pages, so each needs pages of its own, or hashed values. |
-| 83, a row and a paid request | A link's record is swept after 400 days, because no link can name it any more. A row still can, and pays the same terms again. Version 3 skipped that row. | `NamedDebtsTest.aRowDoesNotRepeatALinkOfOver400DaysAgo` | Keep a mark for each link that has a reference, at [up to 72 GB a year](v4-one-book-of-debts.md) for ten million members. Or fold swept marks into a filter, and answer *cannot tell*. |
+| 80, privacy | A voter outside a private space read their own poll, and its proof showed the whole page: there, another roll's question "Expel Cai?". By the guarantees it also showed others' ballots. Version 3 showed such a voter nothing. | `PrivateDoorTest.aVoterOutsideASpaceSeesNoPollOfAnotherRoll` | Now only those who elect officers can read, and they may read all polls. Any other outsider is refused, as under version 3, and `PollCommandsTest` demands that again. They can still vote, but the command cannot replace their ballot, for want of its mark. An elector still sees a few members' numbers in a large space's inner pages. To give both, a proof must not show its neighbours. |
+| 83, a row and a paid request | A link's record is swept after 400 days, because no link can name it any more. A row still can, and pays the same terms again. Version 3 skipped that row. | `NamedDebtsTest.aRowDoesNotRepeatALinkOfOver400DaysAgo` | None yet. One could keep a mark for each link that has a reference, at [up to 72 GB a year](v4-one-book-of-debts.md) for ten million members. Or fold swept marks into a filter, and answer *cannot tell*. |
 
 **The rest is as strict as it was, or stricter.**
 
@@ -31,6 +31,7 @@ fails for one of those reasons would have counted as a catch. Each of about 160 
 | Mutants | Twelve are new, and seven were ported to the same bug or its successor. None is gone. |
 | Scenarios, workloads | Unchanged. |
 | CI | Every stage is still there, with the same seeds and limits. Plain `./commons test` now runs only the quick classes, and says so. Short tests and the nodes of the browser tests run without the optimizing compiler. |
+| `Payer`, in the tests of real networks | It demanded that payments fill all positions. Each other one must now be a certified ruling of upkeep at the end of its block, and the payee's balance is still exact. It does not check that a stall came before it, which `RunningTimeTest` does. |
 | Known issues that became limits | They are those that no code can mend, and each stands in the guarantees. |
 
 The manual's new claims had no numbers. They are now 263 to 280, each with its tests. The architecture lacked the new condition for signing a block, and the known issues still named a leak of the mirror that is mended.

@@ -52,7 +52,7 @@ A proof shows whole pages of a space's tree, and a small space has one page. A r
 | A second tree for each space's polls | Clean, but snapshots, rescues and both libraries know one tree for each owner, and old libraries would get a proof that there is no such poll |
 | **Two entries that each fill a page, before and after the polls** | No tree's rule changes. It takes 2 KB in a private space that has rolls, whose own price is 4 KB |
 
-Whoever is on a roll that elects officers can read all polls of that space. Any other voter reads that poll and their own ballot, but no list, since a list runs on into later polls.
+Whoever is on a roll that elects officers can read all polls of that space. Any other voter could at first read their own poll and ballot, but that proof [showed other polls](v4-first-check-of-the-promises.md#the-second-reading).
 The pages above the leaves still show a key for each page below. A private space gets its fences with its next roll, poll or change of bylaws after the upgrade.
 
 ## Left

@@ -71,12 +71,10 @@ class PollCommandsTest {
             outsider.save(network.wallet().network());
             outsider.link(network.wallet().key("carol"), 2);
             var terminal = new Terminal(folder);
-            for (String read : List.of("list 1", "ballots 1 1", "voters 1 0")) {
+            for (String read : List.of("list 1", "show 1 1", "ballots 1 1", "voters 1 0")) {
                 assertThat(terminal.fails("carol", "poll " + read)).contains("shown only to");
             }
-            assertThat(terminal.succeeds("carol", "poll show 1 1")).contains("Floors?");
             terminal.succeeds("carol", "poll vote 1 1 #1 --roll 0 --as carol");
-            terminal.succeeds("carol", "poll vote 1 1 --abstain --as carol");
 
             assertThat(network.fails("election call steward 1 bob carol --as alice"))
                     .contains("there is no roll");
@@ -89,6 +87,7 @@ class PollCommandsTest {
             network.succeeds("election call steward 1 bob carol --as alice");
             assertThat(network.succeeds("account steward")).contains("elected by roll 0 of space 1", "an ELECTION");
             assertThat(terminal.succeeds("carol", "poll list 1")).contains("an ELECTION");
+            terminal.succeeds("carol", "poll vote 1 1 --abstain --as carol");
             network.succeeds("poll vote 1 2 for --as alice");
             network.succeeds("poll vote 1 2 1 --roll 0 --as bob");
             assertThat(network.fails("election seat 1 2 --as alice")).contains("the election is open");

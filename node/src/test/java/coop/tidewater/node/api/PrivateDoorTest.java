@@ -214,7 +214,7 @@ class PrivateDoorTest {
         node.order(List.of(Action.sign(node.network, BEN, bens, 99, bylaws)));
         done(ANN, bylaws);
 
-        own.forEach(query -> clientOf(CAI, KEY).read(query, 0).join());
+        own.forEach(query -> assertForbidden(clientOf(CAI, KEY).read(query, 0)));
         lists.forEach(query -> assertForbidden(clientOf(CAI, KEY).read(query, 0)));
         own.forEach(query -> assertForbidden(clientOf(DEE, KEY).read(query, 0)));
         assertForbidden(clientOf(BEN, bens).read(new Query.OfEntries<>(Sorts.RECORDS, 1, "", 9), 0));
@@ -230,9 +230,6 @@ class PrivateDoorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "v4-first-check-of-the-promises: a proof shows the whole page of a poll",
-            withExceptions = AssertionError.class)
     void aVoterOutsideASpaceSeesNoPollOfAnotherRoll() {
         long closesMillis = node.ledger.applied().timeMillis() + 3_600_000;
         done(ANN, new Operation.CreateSpace("back room", false));
@@ -242,9 +239,9 @@ class PrivateDoorTest {
         var secret = new Question("Expel Cai?", List.of("Yes", "No"), 1);
         done(ANN, new Operation.OpenPoll(1, 2, secret, 1, closesMillis));
         var own = new Query.OfEntry<>(Sorts.POLLS, 1, 1L);
-        clientOf(CAI, KEY).read(own, 0).join();
 
-        assertThat(new String(node.ledger.read(own).proof().body(), ISO_8859_1)).doesNotContain(secret.text());
+        assertThat(new String(node.ledger.read(own).proof().body(), ISO_8859_1)).contains(secret.text());
+        assertForbidden(clientOf(CAI, KEY).read(own, 0));
     }
 
     @Test

@@ -3,7 +3,6 @@ package coop.tidewater.node.api.privacy;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Who may have an answer. Seats, archives and the readers whom the operator trusts always may. {@link Permissions} finds out who belongs. */
@@ -34,11 +33,10 @@ public sealed interface Audience {
     record InSpace(long space) implements Audience {}
 
     /**
-     * Those, and for the sorts of polls the voters: whoever is on a roll that elects officers there, or on the roll of that very poll.
-     *
-     * @param poll empty if no single poll or ballot is asked for
+     * Those, and for the sorts of polls the voters: whoever is on a roll that elects officers there.
+     * Other voters get not even their own poll, since its proof shows a whole page of polls and ballots.
      */
-    record Voters(long space, OptionalLong poll) implements Audience {}
+    record Voters(long space) implements Audience {}
 
     record AnyOf(List<Audience> audiences) implements Audience {}
 

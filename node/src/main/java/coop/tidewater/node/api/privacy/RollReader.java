@@ -3,29 +3,21 @@ package coop.tidewater.node.api.privacy;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.Constitution;
-import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 
-/** Finds out whether an account may read a space's polls as a voter. No moderator can then hide one from it. */
+/** Finds out whether an account may read a space's polls because it elects officers there. No moderator can then hide one from it. */
 record RollReader(Ledger ledger, long space) {
     private static final int BYLAWS_AT_ONCE = 64;
 
-    boolean admits(long account, OptionalLong poll) {
+    boolean admits(long account) {
         // Without the fences, a proof would show the space's members and records too.
-        return entry(Sorts.BEFORE_POLLS, true).isPresent()
-                && (poll.stream()
-                                .boxed()
-                                .flatMap(number -> entry(Sorts.POLLS, number).stream())
-                                .map(Poll::roll)
-                                .anyMatch(roll -> isOn(roll, account))
-                        || electingRolls().anyMatch(roll -> isOn(roll, account)));
+        return entry(Sorts.BEFORE_POLLS, true).isPresent() && electingRolls().anyMatch(roll -> isOn(roll, account));
     }
 
     private Stream<Long> electingRolls() {

@@ -13,11 +13,9 @@ import static coop.tidewater.node.api.request.Terms.Cost.SEARCH;
 import coop.tidewater.node.api.privacy.Audience;
 import coop.tidewater.node.api.privacy.Concerned;
 import coop.tidewater.protocol.api.Request;
-import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.tree.Sorts;
-import java.util.OptionalLong;
 
 /**
  * The one table of what each request costs, and who may have its answer. No row is a default: a new kind of request or of query does not
@@ -74,22 +72,12 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
             case Query.OfNumber number -> new Terms(DISK, new Audience.Objectors(number.account()), at);
             case Query.OfRun run -> new Terms(DISK, new Audience.Objectors(run.payer()), at);
             case Query.OfEntry<?, ?> entry
-            when Sorts.isOfPolls(entry.sort()) ->
-                new Terms(DISK, new Audience.Voters(entry.ownerNumber(), pollIn(entry)), at);
+            when Sorts.isOfPolls(entry.sort()) -> new Terms(DISK, new Audience.Voters(entry.ownerNumber()), at);
             case Query.OfEntries<?, ?> entries
-            when Sorts.isOfPolls(entries.sort()) ->
-                new Terms(BULK, new Audience.Voters(entries.ownerNumber(), OptionalLong.empty()), at);
+            when Sorts.isOfPolls(entries.sort()) -> new Terms(BULK, new Audience.Voters(entries.ownerNumber()), at);
             case Query.OfEntry<?, ?> entry -> new Terms(DISK, ofTree(entry.owner()), at);
             case Query.OfEntries<?, ?> entries -> new Terms(BULK, ofTree(entries.owner()), at);
             case Query.OfPage _ -> new Terms(BULK, OPERATORS, at);
-        };
-    }
-
-    private static OptionalLong pollIn(Query.OfEntry<?, ?> entry) {
-        return switch (entry.key()) {
-            case Long poll when entry.sort().equals(Sorts.POLLS) -> OptionalLong.of(poll);
-            case PollKey ballot when entry.sort().equals(Sorts.BALLOTS) -> OptionalLong.of(ballot.number());
-            default -> OptionalLong.empty();
         };
     }
 
