@@ -98,13 +98,20 @@ class TwoBranchesTest {
 
         town.order(kept, votes);
         assertThat(kept.governance().archives().released().height()).isZero();
+        town.order(kept, votesFor(Change.ReleaseHistory.in(lost.committee()), kept));
+        assertThat(kept.governance().archives().released().height())
+                .as("when the same votes are signed again")
+                .isZero();
 
         town.order(kept, votesToRelease(kept));
         assertThat(kept.governance().archives().released().height()).isPositive();
     }
 
     private Action[] votesToRelease(Ledger ledger) {
-        var release = Change.ReleaseHistory.in(ledger.committee());
+        return votesFor(Change.ReleaseHistory.in(ledger.committee()), ledger);
+    }
+
+    private Action[] votesFor(Change release, Ledger ledger) {
         var votes = new ArrayList<>(List.of(vote(ledger, 0, new Operation.Propose(release))));
         IntStream.range(1, 7).forEach(seat -> votes.add(vote(ledger, seat, new Operation.Approve(0, release))));
         votes.add(vote(ledger, 0, new Operation.Enact(0, release)));
