@@ -132,6 +132,40 @@ class FolderAfterARescueTest {
         }
     }
 
+    @Test
+    void aFolderThatHasNotHeardOfTheRescueMakesLinksThatCanBePaid(@TempDir Path folder) throws Exception {
+        try (var network = new SmallNetwork(folder)) {
+            network.succeeds("pay bob 1 --as alice --node " + network.config().api());
+            var terminal = new Terminal(folder);
+            terminal.succeeds(
+                    "till",
+                    "connect " + new Wallet(folder.resolve("net")).network().id() + " "
+                            + network.config().api());
+            terminal.succeeds("till", "link request 1-95 4");
+            network.stopFirst();
+            rescueFromTheFirstDisk(network);
+            network.succeeds("key new dana");
+            network.succeeds(
+                    "enrol dana --as steward --node " + network.config().api());
+            String number = AccountName.of(new Wallet(folder.resolve("net")).account("dana"));
+
+            String link = terminal.succeeds(
+                            "till",
+                            "link request " + number + " 4 --node "
+                                    + network.config().api())
+                    .lines()
+                    .toList()
+                    .getLast();
+
+            network.succeeds("link pay " + link + " 4 --as alice");
+            assertThat(network.succeeds("balance dana")).contains("has 4 credits");
+
+            network.stopFirst();
+            assertThat(terminal.succeeds("till", "link request " + number + " 5 --timeout 1"))
+                    .contains("#go/");
+        }
+    }
+
     private static void joinAsErin(SmallNetwork network) {
         String link = network.succeeds("link invite Erin --as steward")
                 .lines()
