@@ -1,6 +1,6 @@
 /** The library's feed of accounts and spaces, behind a node that leaves entries out. */
 import { expect } from "@playwright/test";
-import { Client, feed, salted } from "../src/index.ts";
+import { type Bylaws, Client, drawRoll, feed, salted } from "../src/index.ts";
 import { test } from "./network.ts";
 import { Relay } from "./relay.ts";
 
@@ -61,3 +61,33 @@ for (const [index, what] of [
     expect(complaints[0]).toContain("leaves out");
   });
 }
+
+test("a space's feed has the poll that an amendment of bylaws opens, and no node can leave it out", async ({
+  network,
+}) => {
+  const [alice, bob, carol] = [network.member("alice"), network.member("bob"), network.member("carol")];
+  await network.commons("access", "officers", "alice", "bob", "--quorum", "2", "--as", "carol");
+  await network.settle();
+  const roll = await drawRoll(alice, 0n, [alice.account, bob.account]);
+  const approve = async (bylaws?: Bylaws) => {
+    await alice.act({ kind: "adoptBylaws", treasury: carol.account, bylaws });
+    return (await bob.act({ kind: "adoptBylaws", treasury: carol.account, bylaws })).receipt.inclusion.position;
+  };
+  const adopted = await approve({ space: 0n, roll, quorum: 2n, seconds: 600n });
+  const opened = await approve();
+  const posted = await bob.act({ kind: "post", space: 0n, body: salted(new TextEncoder().encode("Hello")) });
+  await network.settle();
+  const liar = await Relay.before(network.urls[0]);
+  liar.conduct = { omits: [opened] };
+  const complaints: string[] = [];
+  const onSetback = ({ message }: Error) => complaints.push(message);
+  const client = new Client({ network: network.id, nodes: [liar.url, String(network.urls[1])] });
+
+  const brought: bigint[] = [];
+  for await (const { receipt } of feed(client, adopted, { spaces: [0n], onSetback })) {
+    if (brought.push(receipt.inclusion.position) && brought.at(-1) === posted.receipt.inclusion.position) break;
+  }
+
+  expect(brought).toEqual([opened, posted.receipt.inclusion.position]);
+  expect(complaints[0]).toContain("leaves out");
+});

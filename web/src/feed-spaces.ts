@@ -2,6 +2,7 @@
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
+import { pollOfTerm } from "./polls.ts";
 import { queries } from "./queries.ts";
 import type { AnyEntry } from "./receipts.ts";
 import { prove } from "./unproved.ts";
@@ -10,8 +11,11 @@ import { MAX_VARINT } from "./wire.ts";
 /** The space that the entry created or changed, if any. Before version 4 an erasure does not say. */
 export function spaceOf(entry: AnyEntry): bigint | undefined {
   const { verdict, created } = entry.receipt.inclusion.outcome;
-  if (!("action" in entry) || verdict !== "done") return undefined;
+  if (!("action" in entry)) return undefined;
   const { operation } = entry.action;
+  // It opens a poll without being done.
+  if (operation.kind === "adoptBylaws") return pollOfTerm(created)?.space;
+  if (verdict !== "done") return undefined;
   if (["createSpace", "createClosedSpace", "erase"].includes(operation.kind)) return created;
   return "space" in operation ? operation.space : undefined;
 }

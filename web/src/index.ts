@@ -120,6 +120,7 @@ export {
   isWon,
   type Poll,
   PollQuestion,
+  pollOfTerm,
   type Roll,
   type Slate,
 } from "./polls.ts";

@@ -134,9 +134,12 @@ export type Constitution = Decoded<typeof Constitution>;
 export const isContested = ({ busyUntil, agenda }: Constitution, time: bigint) =>
   time < busyUntil && (!agenda?.called || agenda.settled < agenda.called);
 
-/** The election whose slate was last seated. */
-export const lastSeated = ({ term }: Constitution) =>
+/** The poll that a term names, or the `created` of an amendment's outcome. */
+export const pollOfTerm = (term = 0n) =>
   term >> 32n > 0n ? { space: (term >> 32n) - 1n, poll: BigInt.asUintN(32, term) } : undefined;
+
+/** The election whose slate was last seated. */
+export const lastSeated = ({ term }: Constitution) => pollOfTerm(term);
 
 /** Zero is no deadline. */
 export function constitutionPutOff(

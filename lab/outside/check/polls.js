@@ -115,7 +115,7 @@ export class Polls {
     });
     // Even the last approval changes no bylaws.
     const opens = !proposing.objections.approved;
-    return { ...proposing, objections: { ...proposing.objections, approved: isFit() && created === (opens ? this.#of(present.space).length : -1), 'no voter was asked': true } };
+    return { ...proposing, objections: { ...proposing.objections, approved: isFit() && created === (opens ? 2 ** 32 * (present.space + 1) + this.#of(present.space).length : -1), 'no voter was asked': true } };
   }
 
   callElection(asked) {

@@ -62,8 +62,9 @@ export class Meeting {
     const adopting = (quorum) => officers.map((officer) => [officer, operations.adoptBylaws(treasury.account, space, ROLL, quorum, ELECTION_SECONDS)]);
     await race([treasury, operations.vote(treasury.account, motions.appoint(officers, 2, 0))]);
     await race(...adopting(QUORUM));
-    const poll = Math.max(...(await race(...adopting(2))).map(({ created }) => created)) - 1;
-    if (poll < 0) return;
+    const term = Math.max(...(await race(...adopting(2))).map(({ created }) => created)) - 1;
+    if (term < 0) return;
+    const poll = term % 2 ** 32;
     await race(
       ...voters.map((voter) => [voter, operations.castBallot(space, poll, ROLL, this.#random.pick([[0], [1], []]))]), adopting(2)[0],
       [officers[1], operations.vote(treasury.account, motions.appoint(officers, 2, 60))],

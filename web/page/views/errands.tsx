@@ -1,4 +1,4 @@
-import { type Access, accountName, type Entry, type Errand, type Operation } from "../../src/index.ts";
+import { type Access, accountName, type Entry, type Errand, type Operation, pollOfTerm } from "../../src/index.ts";
 import { isAwaited, isInEffect, motionOf, standingWords, VOTE_IS_OVER, wardOf } from "../access-words.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
 import { ReceiptButton, useWatched } from "../parts.tsx";
@@ -63,8 +63,9 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
   if (outcome.verdict === "already enrolled") {
     return { tone: "good", headline: "Done before", detail: `That code was enrolled already. ${creation(entry)}` };
   }
-  if (operation.kind === "adoptBylaws" && outcome.created !== undefined) {
-    const detail = `The bylaws have not changed yet. Unless poll ${outcome.created} votes that down, an officer can then adopt it. ${checked}`;
+  const asked = operation.kind === "adoptBylaws" && pollOfTerm(outcome.created);
+  if (asked) {
+    const detail = `The bylaws have not changed yet. Unless poll ${asked.poll} of space ${asked.space} votes that down, an officer can then adopt it. ${checked}`;
     return { tone: "waiting", headline: "Put to the voters", detail };
   }
   if (outcome.verdict === "approved") {

@@ -26,6 +26,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.poll.Bylaws;
@@ -38,6 +39,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.time.Duration;
@@ -322,6 +324,26 @@ class MembersVotesTest {
         assertThat(constitution().bylaws()).isPresent();
     }
 
+    /** An abolition names no space, and other bylaws may name another. */
+    @Test
+    void anAmendmentsPollIsInTheChainOfItsSpace() {
+        adoptBylaws();
+        long before = newestInSpace();
+        var abolition = new Operation.AdoptBylaws(TREASURY, Optional.empty());
+        perform(1, abolition);
+        assertThat(newestInSpace()).as("one officer opens no poll").isEqualTo(before);
+
+        Action last = town.action(2, abolition);
+        Outcome outcome = town.order(ledger, last).outcome(0);
+
+        assertThat(SpaceLink.of(new BlockBody.Leaf(last, outcome))).contains(new SpaceLink(SPACE, before));
+        assertThat(newestInSpace()).isEqualTo(ledger.applied().position());
+    }
+
+    private long newestInSpace() {
+        return Town.read(ledger, new Query.OfSpace(SPACE)).orElseThrow().newestAction();
+    }
+
     @Test
     void anAmendmentPassesUnlessMoreVoteAgainstThanFor() {
         long roll = adoptBylaws();
@@ -335,7 +357,7 @@ class MembersVotesTest {
         assertThat(List.of(vote(3, tied, AGAINST), vote(4, tied, FOR))).containsOnly(DONE);
         town.run(ledger, HOUR_MILLIS - 1);
         assertThat(town.perform(ledger, 1, new Operation.AdoptBylaws(TREASURY, newer)))
-                .isEqualTo(new Outcome(APPROVED, OptionalLong.of(tied)));
+                .isEqualTo(new Outcome(APPROVED, OptionalLong.of(Constitution.termOf(SPACE, tied))));
         assertThat(constitution().bylaws().map(Bylaws::roll)).contains(roll);
         town.pass(1);
 
@@ -755,7 +777,7 @@ class MembersVotesTest {
         assertThat(town.perform(ledger, 1, adoption)).isEqualTo(Outcome.of(APPROVED));
         Outcome last = town.perform(ledger, 2, adoption);
         assertThat(last.verdict()).isEqualTo(APPROVED);
-        return last.created().orElseThrow();
+        return Constitution.pollOfTerm(last.created().orElseThrow());
     }
 
     private Verdict repeat(long officer, Optional<Bylaws> bylaws) {

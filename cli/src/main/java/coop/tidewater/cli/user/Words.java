@@ -24,6 +24,7 @@ import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
@@ -317,7 +318,8 @@ public final class Words {
         }
         long number = outcome.created().getAsLong();
         if (action.operation() instanceof Operation.AdoptBylaws) {
-            return "not yet, because the voters are asked in poll " + number
+            return "not yet, because the voters are asked in poll " + Constitution.pollOfTerm(number) + " of space "
+                    + Constitution.spaceOfTerm(number)
                     + ". Unless they vote it down, an officer adopts it by the same command, at the time that 'commons account' shows";
         }
         return of(outcome) + ", as "

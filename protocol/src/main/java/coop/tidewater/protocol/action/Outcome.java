@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  * What came of an action that took a position.
  *
  * @param created the number of the account, space, post or proposal that it created, if any. With <em>already enrolled</em>, the key's account.
- *     With <em>paid meanwhile</em>, what is paid of the debt. For an erasure, the post's space
+ *     With <em>paid meanwhile</em>, what is paid of the debt. For an erasure, the post's space. For an amendment, its poll and that poll's space
  * @param skipped by place, why a batch left a row out
  * @param salt 0 for none. A row of a pay run has no signature, so without one its hash in a colleague's receipt would confirm a guess of the wage. An
  *     action in a space needs none, and has its {@linkplain #previousInSpace link} there. It is no part of what came of it, so {@link #equals} ignores it

@@ -189,8 +189,8 @@ public sealed interface PollOperations permits Operation {
     /**
      * An officer approves a treasury's bylaws, or their end. It is <em>done</em> only once they are in force, and <em>approved</em> before.
      *
-     * <p>A quorum of officers adopts the first bylaws. After that it can only open a poll of the present roll, whose number the outcome
-     * gives. Unless that votes the amendment down, any officer then adopts it by the same operation.
+     * <p>A quorum of officers adopts the first bylaws. After that it can only open a poll of the present roll, which the outcome
+     * gives as a {@linkplain coop.tidewater.protocol.poll.Constitution#termOf term}. Unless that votes the amendment down, any officer then adopts it by the same operation.
      */
     record AdoptBylaws(long treasury, Optional<Bylaws> bylaws) implements Operation {
         static final Kind KIND = new Kind(

@@ -52,9 +52,17 @@ public record Constitution(
         }
     }
 
-    /** The term of the board that this election seats. */
+    /** The term of the board that this election seats. An amendment's outcome names its poll in the same way. */
     public static long termOf(long space, long poll) {
         return ((space + 1) << Integer.SIZE) + poll;
+    }
+
+    public static long spaceOfTerm(long term) {
+        return (term >>> Integer.SIZE) - 1;
+    }
+
+    public static long pollOfTerm(long term) {
+        return Integer.toUnsignedLong((int) term);
     }
 
     public boolean namesAnElection() {

@@ -2,9 +2,11 @@ package coop.tidewater.protocol.statement;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Kind;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Subject;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.poll.Constitution;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -30,6 +32,11 @@ public record SpaceLink(long space, long previous) {
 
     /** The space that it created or changed, if any. Before version 4 an erasure does not say. */
     public static OptionalLong spaceOf(Action action, Outcome outcome) {
+        // It opens a poll without being done.
+        if (action.operation() instanceof Operation.AdoptBylaws
+                && outcome.created().isPresent()) {
+            return OptionalLong.of(Constitution.spaceOfTerm(outcome.created().getAsLong()));
+        }
         if (!outcome.succeeded()) {
             return OptionalLong.empty();
         }

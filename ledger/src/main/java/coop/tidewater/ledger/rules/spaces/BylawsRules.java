@@ -65,7 +65,7 @@ record BylawsRules(
             return propose(officer, amendment, constitution);
         }
         if (nowMillis < standing.get().dueMillis()) {
-            return askedIn(standing.get().poll());
+            return askedIn(space, standing.get().poll());
         }
         constitutions.write(amendment.treasury(), constitution.amended(amendment.bylaws()));
         endApprovals(amendment.treasury());
@@ -92,11 +92,12 @@ record BylawsRules(
         constitutions.write(
                 amendment.treasury(),
                 constitution.proposing(number, amendment.bylaws(), closesMillis, electorate.timeMillis()));
-        return askedIn(number);
+        return askedIn(present.space(), number);
     }
 
-    private static Outcome askedIn(long poll) {
-        return new Outcome(Verdict.APPROVED, OptionalLong.of(poll));
+    /** The outcome names the poll's space, which the action does not, so that it can be chained there. */
+    private static Outcome askedIn(long space, long poll) {
+        return new Outcome(Verdict.APPROVED, OptionalLong.of(Constitution.termOf(space, poll)));
     }
 
     /** It is <em>done</em> if that makes the quorum. */
