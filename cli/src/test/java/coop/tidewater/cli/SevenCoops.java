@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.demo.Ports;
 import coop.tidewater.cli.user.Wallet;
+import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.NodeClient;
@@ -13,6 +14,7 @@ import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -33,6 +35,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
@@ -151,17 +154,36 @@ final class SevenCoops implements AutoCloseable {
         try {
             for (long number = 0; ; number++) {
                 window.acquire();
-                Action action = Action.sign(network, 0, payer, number, new Operation.Transfer(PAYEE, 1 + number % 3));
-                payments.add(client.submit(action).thenApply(receipt -> {
+                payments.add(pay(number).thenApply(paid -> {
                     window.release();
                     receipts.release();
-                    return new Paid(action, receipt);
+                    return paid;
                 }));
                 Thread.sleep(3);
             }
         } catch (InterruptedException stopped) {
             // That is how it ends.
         }
+    }
+
+    /**
+     * It signs again only what a rescue is proved to have expired. The number stays, so if the first action did take a position after all,
+     * the second fails, and so does the check.
+     */
+    private CompletableFuture<Paid> pay(long number) {
+        var transfer = new Operation.Transfer(PAYEE, 1 + number % 3);
+        Action action = Action.sign(network, client.clock().history(), 0, payer, number, Action.NO_EXPIRY, transfer);
+        return client.submit(action)
+                .handle((receipt, failure) -> {
+                    if (failure == null) {
+                        return CompletableFuture.completedFuture(new Paid(action, receipt));
+                    }
+                    boolean isExpiredByRescue = failure instanceof ActionClosedException closed
+                            && closed.standing() == Standing.EXPIRED
+                            && !action.history().equals(client.clock().history());
+                    return isExpiredByRescue ? pay(number) : CompletableFuture.<Paid>failedFuture(failure);
+                })
+                .thenCompose(paid -> paid);
     }
 
     Receipt newestReceipt() {
@@ -175,7 +197,12 @@ final class SevenCoops implements AutoCloseable {
     /** More than were in flight, so that some are for payments made after this call. */
     void awaitReceipts() throws InterruptedException {
         receipts.drainPermits();
-        receipts.acquire(2 * WINDOW);
+        for (int count = 0; count < 2 * WINDOW; count++) {
+            while (!receipts.tryAcquire(1, TimeUnit.SECONDS)) {
+                // A payment that has failed keeps its place in the window. Say why, and do not wait for the timeout.
+                payments.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(CompletableFuture::join);
+            }
+        }
     }
 
     /** Every payment has one position, its receipt still verifies, and these nodes have the same receipts, balances and state. */
