@@ -31,3 +31,6 @@ All would need the lineage and a read. Programs also keep accounts as numbers, w
 Without either, an old sheet would pay a stranger for the very first lost account. So `RetiredAccounts` stays, and the limit with it: over 1,000 lost accounts, or a second rescue from the same backup.
 
 **Tests.** The three expected failures of `RenumberedTest` pass. They failed under version 3's rule, which `RenumberedInVersion3Test` goes on testing. On real nodes, `web/browser/rescue.test.ts` sends the lost bytes and pays a lost link.
+
+`RescueTest`'s payer signed for the first history for ever, so after the rescue its window filled with expired actions and the test hung. The library was right: it proved each expired, and knew the new history.
+The payer now signs such an action again with the same number, which fails if the first took a position after all.

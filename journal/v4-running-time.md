@@ -68,6 +68,9 @@ impossible, that a backdated ballot be refused. It is now `ifALiarsBallotCountsâ
 The ledger's tests now found real networks, in which time that passes without blocks is a stall. An empty block takes 0.4 ms there, so three days take 5 s. Classes that wait out delays
 therefore found with a longer gap, and make blocks through their waits. To find those that would still pass, but no longer end any delay, each stall that met a running delay was logged once.
 
+`InvitationsTest` then seemed to show a lapsed invitation accepted after a stall. The action had taken no position, and the tests' `Town` took the stall's ruling for its outcome. The same slip could pass a test that expects
+*done*, so `Town` now finds an outcome by its action's id.
+
 `lab/outside` had no rule for stalls, which very likely is why it once reported promise 21 as broken. That record was not at hand. It now keeps its deadlines in block time and puts each off, which is not how the ledger does it, and it
 checks the sum in every read. `--trial long-stall` pauses four real nodes past the end of a poll and two recoveries. With 45 s, 5,376 actions and 3,180 reads, all 25 checks held, and each planted breach was caught.
 They held with 610 s too, the length that used to show the fault: 4,339 actions and 3,024 reads.
