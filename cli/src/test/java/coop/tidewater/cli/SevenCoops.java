@@ -200,7 +200,9 @@ final class SevenCoops implements AutoCloseable {
         for (int count = 0; count < 2 * WINDOW; count++) {
             while (!receipts.tryAcquire(1, TimeUnit.SECONDS)) {
                 // A payment that has failed keeps its place in the window. Say why, and do not wait for the timeout.
-                payments.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(CompletableFuture::join);
+                payments.stream()
+                        .filter(CompletableFuture::isCompletedExceptionally)
+                        .forEach(CompletableFuture::join);
             }
         }
     }
