@@ -375,6 +375,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [One approval, and all invitations](v4-one-approval-and-all-invitations.md) Three things that the page could not say, because the ledger could not
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
 - [The first check of the promises](v4-first-check-of-the-promises.md) The second reading of version 4, and its runs under faults
+- [Trying rescues and feeds](v4-trying-rescues-and-feeds.md) An amendment's poll was in no feed, a folder made dead links, and what held
 
 ## Bugs
 
