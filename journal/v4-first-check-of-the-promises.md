@@ -1,7 +1,47 @@
 # The first check of version 4's promises
 
-Somebody who wrote none of version 4 read what had changed in the promises and their checks since `876a4b42`, and then ran `lab/outside` against **`5465f5ba`**.
-Later commits are not covered, so the check must be repeated after the last fix.
+Somebody who wrote none of version 4 read what had changed in the promises and their checks since `876a4b42`, and then ran `lab/outside` on real nodes.
+**No run broke a promise, but the reading found two that were broken.** The last commit that was run is `7af351bd`, so the check must be repeated after any later fix.
+
+## The runs
+
+Each is `lab/outside/outside.js run` with these options, run once, with a seed that nobody had tried. The nodes had eight cores of a machine whose load was 90 to 220 on 32, so the rates are low and the times say nothing.
+No wait ran out, so no result had to be put down to starvation. No answer was unproved.
+
+| Commit | Options | Faults | Actions | Receipts | Reads | Checks kept |
+|---|---|---|---|---|---|---|
+| `5465f5ba` | `--seed 7279 --nodes 7 --seconds 240 --rate 200 --plant` | 19: kills, empty and old disks, power lost by one, some and all, cuts, a split, a wrong clock, forks and withholding, over 32 epochs | 53,922 | 65,338 | 26,747 | 25 of 25, and all 115 plants caught |
+| `5465f5ba` | `--seed 12808 --nodes 4 --seconds 45 --rate 100 --trial long-stall` | All paused past the end of a poll and two recoveries | 10,062 | 13,235 | 4,824 | 25 of 25 |
+| `5465f5ba` | `--seed 25485 --nodes 7 --seconds 60 --rate 150 --trial from-older`, `FOUNDED_BY` a build of `876a4b42` | Each node killed and replaced in turn; the vote for version 4 with one down; then power lost everywhere | 39,161 | 47,420 | 18,960 | 26 of 26 |
+| `c8b7352e` | `--seed 31417 --nodes 7 --seconds 100 --rate 200 --only 'pause,cut off,empty disk,kill all,flapping links'` | 11. The first seed had drawn no pause | 24,345 | 30,558 | 11,663 | 25 of 25 |
+| `c8b7352e` | `--seed 31424 --nodes 4 --seconds 30 --rate 60 --trial rescue,posts,recall` | Two disks of four lost, and one rescue | 3,102 | 3,650 | 2,633 | 33 of 33 |
+| `7af351bd` | `--seed 40211 --nodes 7 --seconds 60 --rate 150` | 6: a removal, power, an old disk, half killed, a fork bomb, flapping links | 13,301 | 15,471 | 6,954 | 25 of 25 |
+
+Promise 21 had failed after a stall of over ten minutes. This check's stall was 45 s, which is the same rule in version 4. The rule's author has run 610 s, at `c8294065`, and all 25 checks held.
+
+## Verdicts
+
+"Kept" means that a record above was checked against it. The tests that the list names were not run for this, but for those of the two finds.
+
+| Group | Kept | Broken | Not checked, and why |
+|---|---|---|---|
+| A. Saved, and one order | 1 to 9 | | 10: the recorder verifies receipts itself, and not by the command |
+| B. At most once | 11 to 15, 17 to 19, within one month | | 16, and the command in 15: their trials were not run |
+| C. Reads | 20 to 22 | | 23 to 26: the libraries, JSON and the status have trials of their own |
+| D, E. Faults, coming back | 27 to 29, 31, 34 to 36, 40, 42 | | 30, 32, 33, 37 to 39, 41, 43, 44: no rollback of a machine, damage, full disk, slow link or audit, and memory was not measured |
+| F, L. The past | 45 to 47, 49, the archive in 52, 76 | | 48, 50, 51, 53, 77 to 79: no damage to archives or shards, and no run of hours |
+| G. Abuse | 54 to 56, under the recorder's own floods | | 57, 58 |
+| H. Scale | | | 59 to 62: they need 300 nodes, or the release's check |
+| I. After a rescue | | | 63 to 67: no late disk or library met the one rescue |
+| J, N, O. Payments | 68, 70, 84, 89 to 92, as far as the model goes | **83**, after 400 days | The rest, which needs the command, the page, or months |
+| K. Version 1, slow nodes | | | 73 to 75: no such trial was run |
+| M. Privacy | | **80**: mended for polls, and open for a few members' numbers | The rest: no run tried to read without the right |
+| Polls and records | 103 to 106 | | 107 in closed spaces, 108 |
+| P, the mirror, shortcuts, sealed references | | | 100 to 102 and 110 to 132: their trials were not run |
+| Q to T | 200, 202, 204, 208, 235, 240, 241, and the delay in 251 | | The rest, which the record does not show |
+| U. New in version 4 | 263 from version 3, and 267, 269, 272 and 273 as far as minutes show them | | 264 to 266, 268, 270, 271 and 274 to 280 rest on their own tests |
+
+Outcomes before the upgrade are not judged, since the model has version 4's rules. Losses of power are emulated, by dropping unsynced writes.
 
 ## The second reading
 
