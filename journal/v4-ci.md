@@ -43,7 +43,7 @@ So it is kept for classes under 60 processor-seconds. Load tests, and classes th
 
 ## No check was lost
 
-The first whole run, at `ec0db478`, shared the machine about evenly with other work, and was ended after 43 minutes. The browser tests' nodes still warmed up.
+The first whole run, at `6ed42515`, shared the machine about evenly with other work, and was ended after 43 minutes. The browser tests' nodes still warmed up.
 
 | Stage | Before | In that run | Processor-minutes |
 |---|---|---|---|

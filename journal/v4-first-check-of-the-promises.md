@@ -1,7 +1,7 @@
 # The first check of version 4's promises
 
 Somebody who wrote none of version 4 read what had changed in the promises and their checks since `876a4b42`, and then ran `lab/outside` on real nodes.
-**No run broke a promise, but the reading found two that were broken.** The last commit that was run is `7af351bd`, so the check must be repeated after any later fix.
+**No run broke a promise, but the reading found two that were broken.** The last commit that was run is `56ac09ee`, so the check must be repeated after any later fix.
 
 ## The runs
 
@@ -10,14 +10,14 @@ No wait ran out, so no result had to be put down to starvation. No answer was un
 
 | Commit | Options | Faults | Actions | Receipts | Reads | Checks kept |
 |---|---|---|---|---|---|---|
-| `5465f5ba` | `--seed 7279 --nodes 7 --seconds 240 --rate 200 --plant` | 19: kills, empty and old disks, power lost by one, some and all, cuts, a split, a wrong clock, forks and withholding, over 32 epochs | 53,922 | 65,338 | 26,747 | 25 of 25, and all 115 plants caught |
-| `5465f5ba` | `--seed 12808 --nodes 4 --seconds 45 --rate 100 --trial long-stall` | All paused past the end of a poll and two recoveries | 10,062 | 13,235 | 4,824 | 25 of 25 |
-| `5465f5ba` | `--seed 25485 --nodes 7 --seconds 60 --rate 150 --trial from-older`, `FOUNDED_BY` a build of `876a4b42` | Each node killed and replaced in turn; the vote for version 4 with one down; then power lost everywhere | 39,161 | 47,420 | 18,960 | 26 of 26 |
-| `c8b7352e` | `--seed 31417 --nodes 7 --seconds 100 --rate 200 --only 'pause,cut off,empty disk,kill all,flapping links'` | 11. The first seed had drawn no pause | 24,345 | 30,558 | 11,663 | 25 of 25 |
-| `c8b7352e` | `--seed 31424 --nodes 4 --seconds 30 --rate 60 --trial rescue,posts,recall` | Two disks of four lost, and one rescue | 3,102 | 3,650 | 2,633 | 33 of 33 |
-| `7af351bd` | `--seed 40211 --nodes 7 --seconds 60 --rate 150` | 6: a removal, power, an old disk, half killed, a fork bomb, flapping links | 13,301 | 15,471 | 6,954 | 25 of 25 |
+| `f3c41f34` | `--seed 7279 --nodes 7 --seconds 240 --rate 200 --plant` | 19: kills, empty and old disks, power lost by one, some and all, cuts, a split, a wrong clock, forks and withholding, over 32 epochs | 53,922 | 65,338 | 26,747 | 25 of 25, and all 115 plants caught |
+| `f3c41f34` | `--seed 12808 --nodes 4 --seconds 45 --rate 100 --trial long-stall` | All paused past the end of a poll and two recoveries | 10,062 | 13,235 | 4,824 | 25 of 25 |
+| `f3c41f34` | `--seed 25485 --nodes 7 --seconds 60 --rate 150 --trial from-older`, `FOUNDED_BY` a build of `876a4b42` | Each node killed and replaced in turn; the vote for version 4 with one down; then power lost everywhere | 39,161 | 47,420 | 18,960 | 26 of 26 |
+| `69594a3b` | `--seed 31417 --nodes 7 --seconds 100 --rate 200 --only 'pause,cut off,empty disk,kill all,flapping links'` | 11. The first seed had drawn no pause | 24,345 | 30,558 | 11,663 | 25 of 25 |
+| `69594a3b` | `--seed 31424 --nodes 4 --seconds 30 --rate 60 --trial rescue,posts,recall` | Two disks of four lost, and one rescue | 3,102 | 3,650 | 2,633 | 33 of 33 |
+| `56ac09ee` | `--seed 40211 --nodes 7 --seconds 60 --rate 150` | 6: a removal, power, an old disk, half killed, a fork bomb, flapping links | 13,301 | 15,471 | 6,954 | 25 of 25 |
 
-Promise 21 had failed after a stall of over ten minutes. This check's stall was 45 s, which is the same rule in version 4. The rule's author has run 610 s, at `c8294065`, and all 25 checks held.
+Promise 21 had failed after a stall of over ten minutes. This check's stall was 45 s, which is the same rule in version 4. The rule's author has run 610 s, at `263db502`, and all 25 checks held.
 
 ## Verdicts
 

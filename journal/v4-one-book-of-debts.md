@@ -106,5 +106,5 @@ an older version may have lost. Whoever wrote the rules also extended that model
 The 200 seeds of an ordinary run found none of the mistakes above that name a seed. Those came from 10,000 lives that span an upgrade, from seed 9000000,
 and 10,000 more from 11000000, of which 2 disagreed. They are mended, and no further 10,000 were run after that. In four other ways the model was too strict about which refusal an
 older doubt gets. The upgrade's pass over ten million accounts was not timed. A transfer without a reference runs no new code. On four cores of a quiet machine,
-`LedgerBenchmark run FOLDER 4030 12 1000` with two million members executed an action of the payout's mix in 8.09, 7.11 and 7.46 µs at 876a4b42, and in 7.49, 8.27 and 7.12 µs at 35f6704e,
+`LedgerBenchmark run FOLDER 4030 12 1000` with two million members executed an action of the payout's mix in 8.09, 7.11 and 7.46 µs at 876a4b42, and in 7.49, 8.27 and 7.12 µs at ef52a494,
 in turn. So no change shows. The state had no posts, which ends that benchmark's reader at once, so neither had reads beside it.

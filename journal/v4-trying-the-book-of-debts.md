@@ -36,7 +36,7 @@ the page's change, since an invoice that is not accepted takes the old path. The
 
 ### A tenant's list lost the running month
 
-A delayed motion ended a rent in February, and the tenant's `claim list` showed nothing owed. Commit efe94fee mended that in both libraries while the trial ran.
+A delayed motion ended a rent in February, and the tenant's `claim list` showed nothing owed. Commit 145a0def mended that in both libraries while the trial ran.
 
 ## What the documents did not say
 
