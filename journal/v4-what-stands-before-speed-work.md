@@ -1,0 +1,44 @@
+# What still stands between version 4 and speed work
+
+No speed work begins while a known loss or wrong answer has a fix left to make. Causes 1 to 5, 7, 8 and 10 of the closed list now have
+their mechanisms, and so have the page's items 1 to 14. This entry lists what they left, so that a green CI is not taken for that gate.
+
+## Wrong answers with a fix left
+
+| What | Test | The next thing to try |
+|---|---|---|
+| After two rescues from one backup, or over 1,000 lost accounts, a number in an old sheet pays a stranger ([histories](v4-an-action-names-its-history.md)) | `RenumberedTest`, expected to fail | A suffix on accounts' names, in 260 places. Or, untried: a restart retires as many numbers as the plan says, at least the highest that any operator has seen |
+| A row pays a link's terms again once the link is 400 days old. Version 3 skipped it, so promise 83 is broken ([check](v4-first-check-of-the-promises.md)) | Expected to fail | Keep the mark of a link that has a name, against the payer's quota: up to 72 GB a year at ten million members |
+| A landlord's arrears list months after a delayed motion has stopped the rent ([debts](v4-trying-the-book-of-debts.md)) | `OwedOrPaidTest`, expected to fail | Write the pending end into the landlord's tree. It belongs with the creditor's repeating invoice |
+| A row can repeat a request that was paid under version 1 (k-17) | Expected to fail | Have the libraries search the statement for rows, as they do for links |
+| A voter outside a private space cannot read their own poll, and so cannot replace a ballot by the command. An elector sees a few members' numbers | None | Polls in a tree of their own. It belongs with the leaks through cards |
+| A recovery, a treasury's key and a key that is voted out are not checked for closed posts that only they open ([hand-over](v4-hand-over.md)) | None | The same check, where the old key can still be asked |
+| Paying by hand and confirming a link in the same second can pay twice, and two devices can open one poll twice | None | These may be inherent: the repeat is the same bytes |
+
+Version 3's libraries also show a delay as ended too early after a stall. No later release can mend those, so the changelog says to upgrade them.
+
+## Checks that are owed
+
+| Check | Wanted | Run |
+|---|---|---|
+| Fresh disasters | 2,000 | 600, of which 100 since actions name their history |
+| Fresh seeds | 20,000 | None. CI's 1,000 are fixed |
+| The model of debts, rewritten from the guide by somebody who has not read the rules | 10,000 seeds | The rules' author extended the old model. Its 20,000 seeds ran before the last fixes |
+| The upgrade's pass over ten million accounts | Timed | No |
+| The frozen rules under the peak, before the vote | No pause | Only at small loads. A transfer costs 2.7 to 3.8 µs there, against 1.3, and admission decodes twice |
+| `./commons test` on four cores, and CI on a fresh machine | Run | No |
+
+## What went against the aims
+
+Live Java grew from 122,727 to 128,842 lines, the rules of money from 1,584 to about 1,950, and `docs/` from 31,600 to 33,600 words.
+The book of debts was added beside the old forms of payment, since stored outboxes and old programs still send those. That kept every
+format, and is also where its one double payment was found: a part that was paid in the new form, and again in the old.
+
+## What the first whole run of CI taught
+
+Each area's own tests passed, and the merged tree still failed in several jobs for reasons other than a crowded machine. Two changes caused most:
+
+- **A stall takes a position,** now after 20 s where it took ten minutes. `Town.attempt` took that position's outcome for the action's, so a lapsed
+  invitation looked accepted. It might as well have hidden a refusal. It now compares the action's id.
+- **A rescue expires every older action.** Tests that kept paying through one hung. It also hid the guard on releases of history, so a mutant
+  survived, until its test signed the lost votes again.
