@@ -363,6 +363,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [attack11-1](v4-samples-of-erased-texts.md) An older mirror kept samples of erased texts
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [backups](v4-backups-of-different-times.md) Sound backups of different times restored nothing
+- [Trying backups of shards](v4-trying-backups-of-shards.md) All four restored everything, but lost periods keep a restorable one waiting
 - [disasters](v4-disasters-of-every-version.md) Two open disasters, and disasters of every version
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
 - [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
