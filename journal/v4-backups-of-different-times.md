@@ -36,4 +36,6 @@ its own backup, the sealed edition, or more seats than can be lying. A forged ed
 - Going on to the next source after any failure brought back a text whose erasure a rescue had given up, from a whole copy. An existing test caught it. That one failure now ends the try.
 - A byte was first taken in the seat's own variant. Where the honest shards left that open, a forger's filled it in, even if it came last, and only one seat of three got the posts. It is now taken in the variant that is determined first.
 
-**Tests.** `BeyondAThirdTest.alsoBackupsOfDifferentTimes` and `evenIfASeatHasNone` were seen to fail, with 0 posts. `aSeatThatForgesAnEdition…` has a mutant, and `MixedStripeTest` the algebra.
+**Tests.** `BeyondAThirdTest.alsoBackupsOfDifferentTimes` and `evenIfASeatHasNone` were seen to fail, with 0 posts. `MixedStripeTest` has the algebra.
+The mutant that skips the pages' roots was first left to `aSeatThatForgesAnEdition…`, and survived in CI: keys and the order of editions are random, and each of that test's two cases caught it in one run of two.
+It now has `aForgedEditionThatEverySeatHolds…`, where only forged bytes are left. That failed five runs of five with the mutant, and passed five without.

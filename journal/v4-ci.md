@@ -2,7 +2,8 @@
 
 **The problem.** `.ci/run` had grown from the 20 minutes of [585](585-ci-side-by-side.md) to 36 on 32 cores, for an estimated 600 processor-minutes. Five fixed lanes waited for their own first stages, which starved at the lowest priority. `VisitorsTest` ran alone at the end, and 136 classes that the list of slow ones did not know started last. On four cores `./commons test` was estimated at one to two hours.
 
-All figures are real, from single runs on a machine that other work crowded (a load of 40 to 270). So they are processor time, and no run has yet shown the time on an idle machine.
+All figures are real, from single runs on a machine that other work crowded (a load of 40 to 270). So they are processor time.
+One later run had the 32 cores nearly to itself, and took **20 minutes 20 seconds, for 546 processor-minutes,** with version 4's tests and the mutants' controls. That misses the aim of 18. The cores were 96% busy when sampled, so only less work can shorten it. `times.txt` still comes from the crowded run.
 
 ## What each change gains
 

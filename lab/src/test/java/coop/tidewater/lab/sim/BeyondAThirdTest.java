@@ -16,6 +16,7 @@ import coop.tidewater.ledger.history.SectionWriter;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -329,6 +330,28 @@ class BeyondAThirdTest {
         requireAllBackBut(List.of(5L, 6L, 7L, 8L), network);
         assertThat(coded)
                 .isSubsetOf(network.periods().get(0).seal().orElseThrow().digest());
+    }
+
+    /** With one forger, chance decides whether its bytes are ever decoded. Here no others are left. */
+    @Test
+    void aForgedEditionThatEverySeatHoldsIsNotCodedAgain() {
+        ShardedNetwork network = withHistory(4, 0);
+        Hash sealed = network.periods().get(0).seal().orElseThrow().digest();
+        var backups = new TreeMap<Integer, ShardDisk>();
+        network.peers.forEach((seat, peer) -> backups.put(seat, forgedBy(peer)));
+
+        putBack(backups, network);
+        var coded = new HashSet<Hash>();
+        for (int second = 0; second < 200; second++) {
+            network.run(1_000);
+            Period period = network.periods().get(0);
+            coded.add(period.seal().orElseThrow().digest());
+            period.open().stream()
+                    .flatMap(edition -> edition.tallies().stream())
+                    .forEach(tally -> coded.add(tally.claim().digest()));
+        }
+
+        assertThat(coded).containsExactly(sealed);
     }
 
     /** It changes the last letter of one text in each bundle. */
