@@ -6,6 +6,9 @@ import { Person } from "./person.ts";
 import { claimPorts } from "./ports.ts";
 import { PushService } from "./push-service.ts";
 
+/** Enough for a renewal to subscribe, if it were to. */
+const RENEWAL_MILLIS = 2000;
+
 test.use({ isPrivate: true });
 test.skip(({ browserName }) => browserName !== "firefox", "Only Firefox can be told to use a stand-in push service.");
 
@@ -66,8 +69,15 @@ test("a member hears of a payment and of a recovery with the page closed @firefo
       "Your account's keys or guardians are changing",
     );
 
+    // The visit's renewal still waits for the mirror when they are turned off.
+    mirror.kill("SIGSTOP");
+    await page.reload();
     await page.getByRole("button", { name: "Turn them off" }).click();
     await expect(page.getByRole("button", { name: "Turn them on" })).toBeVisible();
+    const answered = page.waitForResponse(`http://${door}/v1/push`);
+    mirror.kill("SIGCONT");
+    await answered;
+    await page.waitForTimeout(RENEWAL_MILLIS);
     expect(
       await page.evaluate(async () => (await navigator.serviceWorker.ready).pushManager.getSubscription()),
     ).toBeNull();

@@ -26,12 +26,15 @@ async function ask(mirror: string, body?: Uint8Array): Promise<string> {
   return answer;
 }
 
-/** One at a time, or the mirror would refuse the one that is overtaken. */
-export const beginPushes = (session: Session, mirror: string) =>
-  navigator.locks.request("commons/push", () => subscribe(session, mirror));
+/** The mirror would refuse a subscription that is overtaken, and one that overtook an end would undo it. */
+const inTurn = (change: () => Promise<void>) => navigator.locks.request("commons/push", change);
 
-async function subscribe(session: Session, mirror: string): Promise<void> {
+export async function beginPushes(session: Session, mirror: string): Promise<void> {
   const mirrorKey = await ask(mirror);
+  await inTurn(() => subscribe(session, mirror, mirrorKey));
+}
+
+async function subscribe(session: Session, mirror: string, mirrorKey: string): Promise<void> {
   const { pushManager } = await navigator.serviceWorker.ready;
   if (shelf.get("key") !== mirrorKey) await (await pushManager.getSubscription())?.unsubscribe();
   const applicationServerKey = Uint8Array.from(fromHex(mirrorKey));
@@ -57,13 +60,19 @@ async function subscribe(session: Session, mirror: string): Promise<void> {
 /** On each visit, since the device's key, the browser's address or the mirror's database may be new. */
 export async function renewPushes(session: Session): Promise<void> {
   const mirror = mirrorOf(session);
-  if (mirror) await beginPushes(session, mirror);
+  if (!mirror) return;
+  const mirrorKey = await ask(mirror);
+  await inTurn(async () => {
+    if (mirrorOf(session) === mirror) await subscribe(session, mirror, mirrorKey);
+  });
 }
 
 /** The push service then tells the mirror that the address is gone. */
 export async function endPushes(): Promise<void> {
   if (!shelf.get("key")) return;
-  const registration = await navigator.serviceWorker.getRegistration();
-  await (await registration?.pushManager.getSubscription())?.unsubscribe();
-  await shelf.clear();
+  await inTurn(async () => {
+    const registration = await navigator.serviceWorker.getRegistration();
+    await (await registration?.pushManager.getSubscription())?.unsubscribe();
+    await shelf.clear();
+  });
 }
