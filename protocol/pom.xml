@@ -23,9 +23,13 @@
       <version>1.87</version>
     </dependency>
     <dependency>
-      <groupId>foundation.icon</groupId>
-      <artifactId>blst-java</artifactId>
-      <version>0.3.2</version>
+      <groupId>tech.pegasys</groupId>
+      <artifactId>jblst</artifactId>
+      <version>0.3.18</version>
+      <exclusions>
+        <!-- It is declared, and no class uses it. -->
+        <exclusion><groupId>com.google.guava</groupId><artifactId>guava</artifactId></exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

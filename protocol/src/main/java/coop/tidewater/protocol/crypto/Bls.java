@@ -1,8 +1,5 @@
 package coop.tidewater.protocol.crypto;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +17,6 @@ public final class Bls {
     public static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
     private static final int MAX_CACHED_KEYS = 8192;
-    private static final boolean LACKS_ADX = lacksAdx();
 
     /** Parsing a key costs a hundred times as much as adding it to a sum, and a roster's keys come up in every block. */
     private static final Map<BlsPublicKey, Optional<P2_Affine>> PARSED_KEYS = new ConcurrentHashMap<>();
@@ -37,7 +33,6 @@ public final class Bls {
     }
 
     private static Optional<BlsSignature> sumOf(List<? extends FixedBytes> shares) {
-        requireSupportedProcessor();
         var sum = new P1();
         for (FixedBytes share : shares) {
             Optional<P1_Affine> point = parse(() -> new P1_Affine(share.bytes));
@@ -57,7 +52,6 @@ public final class Bls {
         if (SignatureMemo.knows(aggregate, keys, message.bytes())) {
             return true;
         }
-        requireSupportedProcessor();
         var sum = new P2();
         for (BlsPublicKey key : keys) {
             Optional<P2_Affine> point = parsed(key);
@@ -70,7 +64,6 @@ public final class Bls {
     }
 
     public static boolean isPossessed(BlsPublicKey key, BlsSignature proof) {
-        requireSupportedProcessor();
         return parsed(key)
                 .filter(point -> holds(point, key.bytes, proof, POSSESSION_SUITE))
                 .isPresent();
@@ -97,25 +90,6 @@ public final class Bls {
             return Optional.of(parser.get());
         } catch (RuntimeException badEncoding) {
             return Optional.empty();
-        }
-    }
-
-    /** Without this check, the library would end the process with an illegal instruction. */
-    static void requireSupportedProcessor() {
-        if (LACKS_ADX) {
-            throw new UnsupportedOperationException(
-                    "this processor lacks the ADX instructions (Intel since 2015, AMD since 2017) that BLS needs");
-        }
-    }
-
-    private static boolean lacksAdx() {
-        if (!"amd64".equals(System.getProperty("os.arch"))) {
-            return false;
-        }
-        try (var lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(flags -> !flags.contains(" adx"));
-        } catch (IOException notLinux) {
-            return false;
         }
     }
 }

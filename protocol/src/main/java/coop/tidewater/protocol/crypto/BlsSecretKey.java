@@ -22,7 +22,6 @@ public final class BlsSecretKey {
     }
 
     public static BlsSecretKey fromSeed(byte[] seed) {
-        Bls.requireSupportedProcessor();
         return new BlsSecretKey(SigningKey.checkedCopy(seed));
     }
 
