@@ -350,6 +350,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 ## Version 4
 
 - [bug](bug-v4-notifications-came-back-on.md) Notifications came back on after they were turned off
+- [v4-compartments](v4-compartments.md) A voter outside a private space reads their poll, and nothing beside it
 - [ci](v4-ci.md) CI from one queue
 - [v4-debts](v4-one-book-of-debts.md) One book of debts: a payment names what it pays, and nothing that can be named is forgotten
 - [v4-trying](v4-trying-the-book-of-debts.md) A treasury paid a part twice: what broke and what held when the debts were tried across an upgrade

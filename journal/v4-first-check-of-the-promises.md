@@ -54,7 +54,7 @@ fails for one of those reasons would have counted as a catch. Each of about 160 
 
 | Promise | What happens | Test | The mend |
 |---|---|---|---|
-| 80, privacy | A voter outside a private space read their own poll, and its proof showed the whole page: there, another roll's question "Expel Cai?". By the guarantees it also showed others' ballots. Version 3 showed such a voter nothing. | `PrivateDoorTest.aVoterOutsideASpaceSeesNoPollOfAnotherRoll` | Now only those who elect officers can read, and they may read all polls. Any other outsider is refused, as under version 3, and `PollCommandsTest` demands that again. They can still vote, but the command cannot replace their ballot, for want of its mark. An elector still sees a few members' numbers in a large space's inner pages. To give both, a proof must not show its neighbours. |
+| 80, privacy | A voter outside a private space read their own poll, and its proof showed the whole page: there, another roll's question "Expel Cai?". By the guarantees it also showed others' ballots. Version 3 showed such a voter nothing. | `PrivateDoorTest.aVoterOutsideASpaceSeesNoPollOfAnotherRoll` | Now only those who elect officers can read, and they may read all polls. Any other outsider is refused, as under version 3, and `PollCommandsTest` demands that again. They can still vote, but the command cannot replace their ballot, for want of its mark. An elector still sees a few members' numbers in a large space's inner pages. To give both, a proof must not show its neighbours, which [compartments](v4-compartments.md) have since achieved. |
 | 83, a row and a paid request | A link's record is swept after 400 days, because no link can name it any more. A row still can, and pays the same terms again. Version 3 skipped that row. | `NamedDebtsTest.aRowDoesNotRepeatALinkOfOver400DaysAgo` | None yet. One could keep a mark for each link that has a reference, at [up to 72 GB a year](v4-one-book-of-debts.md) for ten million members. Or fold swept marks into a filter, and answer *cannot tell*. |
 
 **The rest is as strict as it was, or stricter.**

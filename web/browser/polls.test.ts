@@ -1,7 +1,7 @@
 /** Members vote, and replace a treasury's officers. */
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
-import { drawRoll, forecast, NO_BOARD } from "../src/index.ts";
+import { drawRoll, forecast, NO_BOARD, queries, sorts } from "../src/index.ts";
 import type { Person } from "./person.ts";
 import { test } from "./town.ts";
 
@@ -130,6 +130,40 @@ test("a voter outside the space votes an amendment down, and officers adopt one 
   await agree(anns);
   await expect(anns.page.getByText("It is to have its officers elected by roll 1")).toBeVisible();
   await expect(anns.page.getByText("the voters were asked")).toBeHidden();
+});
+
+test("a voter outside the space reads their own poll and no other, and changes their vote", async ({ town }) => {
+  const [ann, cleo] = [await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createSpace", name: "Back room", open: false });
+  for (const [text, voters] of [
+    ["A new roof?", [ann.account, cleo.account]],
+    ["Expel Cleo?", [ann.account]],
+  ] as const) {
+    const question = { text, options: ["Yes", "No"], mostChoices: 1n };
+    const [roll, closes] = [await drawRoll(ann, space, voters), BigInt(Date.now() + 3_600_000)];
+    await ann.does({ kind: "openPoll", space, roll, question, quorum: 1n, closes });
+  }
+  const cleos = await cleo.phone();
+  await cleos.visitSpace(Number(space));
+  await cleos.submit({ "The poll's number": "3" }, "Show the poll");
+  await expect(cleos.card("Polls").getByRole("alert")).toBeVisible();
+  await cleos.submit({ "The poll's number": "1" }, "Show the poll");
+
+  await cleos.page.getByRole("radio", { name: "Yes" }).check();
+  await cleos.press("Vote");
+  await agree(cleos);
+  await cleos.unfold("Change my vote");
+  await cleos.page.getByRole("radio", { name: "No" }).check();
+  await cleos.press("Vote");
+  await agree(cleos);
+  await expect(cleos.card("Polls")).toContainText(/1 ballot from 2 voters.*You have voted for “No”/);
+  await cleos.unfold("Who has voted");
+  await expect(cleos.page.getByRole("list", { name: "Ballots" })).toContainText(`${cleo.number} “No”`);
+  await expect(cleos.card("Polls")).not.toContainText("Expel");
+
+  const polls = (await ann.client.read(queries.entries(sorts.polls, space, 0n))).value?.entries;
+  expect(polls?.map(({ value }) => value.ballots)).toEqual([1n, 0n]);
+  expect((await ann.client.read(queries.entries(sorts.members, space, 0n))).value?.entries).toHaveLength(1);
 });
 
 test("the notice of an election goes once it is lost", async ({ town }) => {

@@ -52,7 +52,21 @@ const PAGE_NUMBER_BYTES = 4;
 
 /** Keys are in hexadecimal, which sorts as their bytes do. */
 type Item = { readonly key: string; readonly value: Uint8Array };
-type Page = { readonly isLeaf: boolean; readonly items: readonly Item[] };
+type Page = { readonly level: number; readonly items: readonly Item[] };
+
+/** The level of a directory's leaves, which link to compartments. */
+const DIRECTORY = 16;
+const isLeaf = ({ level }: Page) => level === 0 || level === DIRECTORY;
+/** The tags of the count of polls, of rolls, polls and bylaws, and of voters and ballots. */
+const [COUNT, ROLLS, POLLS, BYLAWS, VOTERS, BALLOTS] = ["40", "41", "42", "43", "44", "45"] as const;
+
+function compartmentOf(key: string): string {
+  const tag = key.slice(0, 2);
+  if (tag === ROLLS || tag === POLLS || tag === VOTERS || tag === BALLOTS)
+    return key.slice(0, 4 + 2 * Number.parseInt(key.slice(2, 4), 16));
+  if (tag === COUNT || tag === BYLAWS) return tag;
+  return tag < COUNT ? "00" : "46";
+}
 
 const keyOf = <K>({ tag, key }: Sort<K, unknown>, given: K) => toHex(concat(Uint8Array.of(tag), key.encode(given)));
 
@@ -69,19 +83,16 @@ export class Tree {
 
   get<K, V>(sort: Sort<K, V>, key: K): V | undefined {
     const sought = keyOf(sort, key);
-    for (let page = this.root && this.#page(this.root.hash); page; ) {
-      const item = page.items.findLast((each) => each.key <= sought);
-      if (page.isLeaf) return item?.key === sought ? decode(sort.value, item.value) : undefined;
-      page = item && this.#child(item);
-    }
-    return undefined;
+    const [top] = this.#tops(sought, false);
+    const item = top && this.#find(top, sought);
+    return item && decode(sort.value, item.value);
   }
 
   /** All from that key on, until there are so many or their values have 256 KiB. */
   from<K, V>(sort: Sort<K, V>, first: K, limit: number): Range<K, V> {
     const entries: { key: K; value: V }[] = [];
     let size = 0;
-    for (const item of this.root ? this.#scan(this.#page(this.root.hash), keyOf(sort, first)) : []) {
+    for (const item of this.#entries(keyOf(sort, first))) {
       const tagged = fromHex(item.key);
       if (tagged[0] !== sort.tag) break;
       const key = decode(sort.key, tagged.subarray(1));
@@ -96,8 +107,31 @@ export class Tree {
     prove(this.#proof.remaining === 0, "body", "the answer holds pages that were not asked for");
   }
 
-  *#scan({ isLeaf, items }: Page, first: string): Generator<Item> {
-    if (isLeaf) return yield* items.filter(({ key }) => key >= first);
+  *#entries(first: string): Generator<Item> {
+    for (const top of this.#tops(first, first.startsWith(ROLLS) || first.startsWith(POLLS)))
+      yield* this.#scan(top, first);
+  }
+
+  /** The top page of the tree, or of the key's compartment and, if asked, of those that follow with its tag. */
+  *#tops(key: string, goesOn: boolean): Generator<Page> {
+    if (!this.root) return;
+    const top = this.#page(this.root.hash);
+    if (top.level < DIRECTORY) return yield top;
+    for (const link of goesOn ? this.#scan(top, compartmentOf(key)) : [this.#find(top, compartmentOf(key))]) {
+      if (!link || (goesOn && !link.key.startsWith(key.slice(0, 2)))) return;
+      yield this.#child(link);
+    }
+  }
+
+  #find(page: Page, key: string): Item | undefined {
+    const item = page.items.findLast((each) => each.key <= key);
+    if (isLeaf(page)) return item?.key === key ? item : undefined;
+    return item && this.#find(this.#child(item), key);
+  }
+
+  *#scan(page: Page, first: string): Generator<Item> {
+    const { items } = page;
+    if (isLeaf(page)) return yield* items.filter(({ key }) => key >= first);
     const floor = items.findLastIndex(({ key }) => key <= first);
     for (const link of items.slice(Math.max(0, floor))) yield* this.#scan(this.#child(link), first);
   }
@@ -112,7 +146,7 @@ export class Tree {
     const encoded = this.#proof.remaining > 0 && bytes.read(this.#proof);
     prove(encoded && equal(hash(encoded), expected), "path", "a page is not in the signed state");
     const reader = new Reader(encoded);
-    const page = { isLeaf: reader.octet() === 0, items: [] as Item[] };
+    const page = { level: reader.octet(), items: [] as Item[] };
     while (reader.remaining > 0) page.items.push({ key: toHex(bytes.read(reader)), value: bytes.read(reader) });
     this.#pages.set(toHex(expected), page);
     return page;

@@ -4,7 +4,7 @@ import { ballotsOf, type CheckedTally, clearPoll, isWon, queries, sorts, tallyPr
 import { lastSeated, SEATING_MILLIS } from "../../src/polls.ts";
 import { isOnRoll } from "../../src/space-polls.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
-import { Card, download, Folded, Form, useWatched } from "../parts.tsx";
+import { Card, download, Field, type Fields, Folded, Form, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { counted, slateWords } from "../words.ts";
 import { CallElection, Voters } from "./elections.tsx";
@@ -18,7 +18,9 @@ const KEPT_MILLIS = 400n * 86_400_000n;
 
 type Shown = CheckedTally & { readonly session: Session };
 
-export function Polls({ session, space, isIn }: { session: Session; space: bigint; isIn: boolean }) {
+type InSpace = { readonly session: Session; readonly space: bigint };
+
+export function Polls({ session, space, isIn, isOpen }: InSpace & { isIn: boolean; isOpen: boolean }) {
   const skipped = useSignal(0n);
   const look = async () => {
     const { value: count = 0n } = await session.connection.read(queries.entry(sorts.pollCount, space, true));
@@ -27,7 +29,7 @@ export function Polls({ session, space, isIn }: { session: Session; space: bigin
     return count > 0n ? { first, ...(await session.connection.read(part)) } : undefined;
   };
   const seen = useWatched(look, [space, skipped.value, session.receipts]).value;
-  if (!seen && !isIn) return null;
+  if (!seen && !isIn) return isOpen ? null : <OnePoll session={session} space={space} />;
   return (
     <Card title="Polls">
       <p>{OPEN_BALLOTS}</p>
@@ -47,6 +49,43 @@ export function Polls({ session, space, isIn }: { session: Session; space: bigin
         <Folded summary="Call an election">
           <CallElection session={session} space={space} />
         </Folded>
+      )}
+    </Card>
+  );
+}
+
+/** A voter outside a space may read their own poll, but no list of polls. */
+function OnePoll({ session, space }: InSpace) {
+  const asked = useSignal<bigint | undefined>(undefined);
+  const read = (number: bigint) => session.connection.read(queries.entry(sorts.polls, space, number));
+  const look = async () => {
+    const number = asked.value;
+    return number === undefined ? undefined : { number, ...(await read(number)) };
+  };
+  const seen = useWatched(look, [space, asked.value, session.receipts]).value;
+  const show = async (field: Fields) => {
+    if (!/^\d{1,15}$/.test(field("poll"))) throw new RangeError("Give the poll's number, in digits.");
+    const number = BigInt(field("poll"));
+    if (!(await read(number)).value) throw new RangeError("This space has no poll with that number.");
+    asked.value = number;
+  };
+  return (
+    <Card title="Polls">
+      <Form button="Show the poll" onSubmit={show}>
+        <Field label="The poll's number" name="poll" hint="You can read a poll here if you are on its roll." />
+      </Form>
+      {seen?.value && (
+        <>
+          <p>{OPEN_BALLOTS}</p>
+          <PollView
+            key={String(seen.number)}
+            session={session}
+            space={space}
+            number={seen.number}
+            poll={seen.value}
+            time={seen.time}
+          />
+        </>
       )}
     </Card>
   );

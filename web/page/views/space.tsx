@@ -70,7 +70,9 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
           role={role}
           isBanned={listed && listing?.isBan === true}
         />
-        {!space.secrecy && !session.connection.isInVersion1 && <Polls session={session} space={number} isIn={isIn} />}
+        {!space.secrecy && !session.connection.isInVersion1 && (
+          <Polls session={session} space={number} isIn={isIn} isOpen={space.open} />
+        )}
         {isIn && !session.connection.isInVersion1 && (
           <Records session={session} space={number} isClosed={!!space.secrecy} moderates={moderates} />
         )}

@@ -71,10 +71,12 @@ class PollCommandsTest {
             outsider.save(network.wallet().network());
             outsider.link(network.wallet().key("carol"), 2);
             var terminal = new Terminal(folder);
-            for (String read : List.of("list 1", "show 1 1", "ballots 1 1", "voters 1 0")) {
-                assertThat(terminal.fails("carol", "poll " + read)).contains("shown only to");
-            }
+            assertThat(terminal.fails("carol", "poll list 1")).contains("shown only to");
             terminal.succeeds("carol", "poll vote 1 1 #1 --roll 0 --as carol");
+            terminal.succeeds("carol", "poll vote 1 1 #2 --as carol");
+            assertThat(terminal.succeeds("carol", "poll show 1 1")).contains("Floors?", "2. 1: 2");
+            assertThat(terminal.succeeds("carol", "poll ballots 1 1")).contains("2-92 [1]");
+            assertThat(terminal.succeeds("carol", "poll voters 1 0")).contains("2-92");
 
             assertThat(network.fails("election call steward 1 bob carol --as alice"))
                     .contains("there is no roll");

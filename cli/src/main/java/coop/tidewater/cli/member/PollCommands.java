@@ -155,7 +155,7 @@ public final class PollCommands {
                             names = "--roll",
                             paramLabel = "ROLL",
                             description =
-                                    "The poll's roll, to cast a first ballot without reading the poll. Give the options by number.")
+                                    "The poll's roll, to cast a first ballot where the network's version lets you read no poll. Give the options by number.")
                     @Nullable
                     Long roll)
             throws IOException {

@@ -56,11 +56,13 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
      */
     public record Touch(Owner owner, Supplier<byte[]> key, int following) {
         public void fetchFrom(OwnerTree tree) {
+            byte[] first = key.get();
+            tree.fetchToChange(first);
             if (following == 0) {
-                var _ = tree.get(key.get());
+                var _ = tree.get(first);
             } else {
                 int[] left = {following};
-                tree.scan(key.get(), (_, _) -> left[0]-- > 0);
+                tree.scan(first, (_, _) -> left[0]-- > 0);
             }
         }
     }

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.rules;
 import coop.tidewater.ledger.rules.payments.DebtsOfVersion3;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.spaces.Memberships;
+import coop.tidewater.ledger.rules.spaces.RollRules;
 import coop.tidewater.protocol.state.Account;
 
 /**
@@ -23,5 +24,6 @@ final class Upgrade {
             debts.convert(number, account);
             members.listOldInvitations(number, account.roles());
         }
+        new RollRules(records, trees, meter, block.timeMillis()).divideOldTrees();
     }
 }

@@ -53,6 +53,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +63,7 @@ import java.util.OptionalLong;
 import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -214,7 +216,7 @@ class PrivateDoorTest {
         node.order(List.of(Action.sign(node.network, BEN, bens, 99, bylaws)));
         done(ANN, bylaws);
 
-        own.forEach(query -> assertForbidden(clientOf(CAI, KEY).read(query, 0)));
+        own.forEach(query -> clientOf(CAI, KEY).read(query, 0).join());
         lists.forEach(query -> assertForbidden(clientOf(CAI, KEY).read(query, 0)));
         own.forEach(query -> assertForbidden(clientOf(DEE, KEY).read(query, 0)));
         assertForbidden(clientOf(BEN, bens).read(new Query.OfEntries<>(Sorts.RECORDS, 1, "", 9), 0));
@@ -230,7 +232,7 @@ class PrivateDoorTest {
     }
 
     @Test
-    void aVoterOutsideASpaceSeesNoPollOfAnotherRoll() {
+    void aVoterOutsideASpaceSeesTheirOwnPollAndNothingOfAnotherRoll() {
         long closesMillis = node.ledger.applied().timeMillis() + 3_600_000;
         done(ANN, new Operation.CreateSpace("back room", false));
         done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(ANN, CAI), true));
@@ -238,10 +240,61 @@ class PrivateDoorTest {
         done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(ANN, BEN), true));
         var secret = new Question("Expel Cai?", List.of("Yes", "No"), 1);
         done(ANN, new Operation.OpenPoll(1, 2, secret, 1, closesMillis));
-        var own = new Query.OfEntry<>(Sorts.POLLS, 1, 1L);
+        done(CAI, new Operation.CastBallot(1, 1, 0, List.of(0)));
+        Action others = done(BEN, new Operation.CastBallot(1, 3, 2, List.of(0)));
+        done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(CAI, DEE), true));
+        LongFunction<Stream<Query<?>>> ofRollAndItsPoll = roll -> Stream.of(
+                new Query.OfEntry<>(Sorts.ROLLS, 1, roll),
+                new Query.OfEntries<>(Sorts.VOTERS, 1, new PollKey(roll, 0), 99),
+                new Query.OfEntry<>(Sorts.POLLS, 1, roll + 1),
+                new Query.OfEntry<>(Sorts.BALLOTS, 1, new PollKey(roll + 1, CAI)),
+                new Query.OfEntry<>(Sorts.BALLOTS, 1, new PollKey(roll + 1, Long.MAX_VALUE)),
+                new Query.OfEntries<>(Sorts.BALLOTS, 1, new PollKey(roll + 1, 0), 99));
 
-        assertThat(new String(node.ledger.read(own).proof().body(), ISO_8859_1)).contains(secret.text());
-        assertForbidden(clientOf(CAI, KEY).read(own, 0));
+        ofRollAndItsPoll.apply(0).forEach(query -> {
+            clientOf(CAI, KEY).read(query, 0).join();
+            assertThat(proofOf(query))
+                    .doesNotContain(
+                            secret.text(),
+                            textOf(Arrays.copyOf(others.id().bytes(), Long.BYTES)),
+                            textOf(Sorts.VOTERS.keyBytes(new PollKey(2, 0))) + "\2\1\3",
+                            textOf(Sorts.MEMBERS.keyBytes(ANN)) + "\1");
+        });
+        Stream.of(
+                        ofRollAndItsPoll.apply(2),
+                        ofRollAndItsPoll.apply(4),
+                        Stream.<Query<?>>of(
+                                new Query.OfEntries<>(Sorts.POLLS, 1, 1L, 1),
+                                new Query.OfEntries<>(Sorts.ROLLS, 1, 0L, 1),
+                                new Query.OfEntry<>(Sorts.BYLAWS, 1, 0L)))
+                .flatMap(queries -> queries)
+                .forEach(query -> assertForbidden(clientOf(CAI, KEY).read(query, 0)));
+    }
+
+    @Test
+    void noInnerPageOfAProofOfPollsNamesARecord() {
+        done(ANN, new Operation.CreateSpace("back room", false));
+        for (int record = 0; record < 40; record++) {
+            var write = new RecordWrite.Put(
+                    "overdue/" + record, SpaceRecord.ABSENT, new SpaceRecord.Content(new byte[300], 0, false));
+            done(ANN, new WriteRecords(1, List.of(write), Optional.empty(), OptionalLong.empty()));
+        }
+        done(ANN, new Operation.DrawRoll(1, OptionalLong.empty(), List.of(ANN, CAI), true));
+        done(ANN, new Operation.OpenPoll(1, 0, Question.OF_ELECTION, 1, node.timeMillis + 3_600_000));
+
+        assertThat(Stream.of(
+                                new Query.OfEntries<>(Sorts.POLLS, 1, 0L, 99),
+                                new Query.OfEntries<>(Sorts.BALLOTS, 1, new PollKey(1, 0), 99))
+                        .map(this::proofOf))
+                .noneMatch(proof -> proof.contains("overdue"));
+    }
+
+    private String proofOf(Query<?> query) {
+        return textOf(node.ledger.read(query).proof().body());
+    }
+
+    private static String textOf(byte[] bytes) {
+        return new String(bytes, ISO_8859_1);
     }
 
     @Test

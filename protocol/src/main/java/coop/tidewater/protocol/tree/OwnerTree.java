@@ -20,7 +20,7 @@ public final class OwnerTree {
 
     private final TreeNode.Shelf shelf;
     private final Optional<TreeRoot> stored;
-    private @Nullable TreeNode root;
+    private @Nullable TreeTop root;
     private boolean isChanged;
     private int numbers;
     private int spares;
@@ -48,8 +48,18 @@ public final class OwnerTree {
 
     /** @param value null removes the entry */
     void set(byte[] key, byte @Nullable [] value) {
-        if (root().change(key, value)) {
-            root = root().balancedAsRoot(key);
+        isChanged |= root().set(key, value);
+    }
+
+    /** Reads what a change of that key needs besides its own path. */
+    public void fetchToChange(byte[] key) {
+        root().fetchToFinish(key);
+    }
+
+    /** From now on it is in {@link Compartments}. Only for a space that has a {@linkplain Sorts#SALT salt}. */
+    public void divide() {
+        if (root() instanceof TreeTop.Undivided whole) {
+            root = Compartments.dividing(shelf, whole.root);
             isChanged = true;
         }
     }
@@ -63,6 +73,7 @@ public final class OwnerTree {
         if (!isChanged) {
             return stored;
         }
+        root().finish();
         while (shelf.unnumbered > shelf.freed.size() && spares > 0) {
             takeSpare();
         }
@@ -77,8 +88,7 @@ public final class OwnerTree {
                     new byte[0]);
             spares++;
         }
-        if (root().isLeafOf(spares)) {
-            root().release();
+        if (root().releaseIfOnly(spares)) {
             shelf.freed.forEach(delete::accept);
             return Optional.empty();
         }
@@ -94,9 +104,11 @@ public final class OwnerTree {
         spares--;
     }
 
-    private TreeNode root() {
+    private TreeTop root() {
         if (root == null) {
-            root = stored.isPresent() ? TreeNode.read(shelf, stored.get().page()) : TreeNode.empty(shelf);
+            TreeNode top =
+                    stored.isPresent() ? TreeNode.read(shelf, stored.get().page()) : TreeNode.empty(shelf);
+            root = top.isOfADirectory() ? new Compartments(shelf, top) : new TreeTop.Undivided(top);
         }
         return root;
     }

@@ -122,14 +122,6 @@ public final class Sorts {
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
 
-    /**
-     * One entry each, in a space by invitation that has rolls. Each is too long to share a page, and between them lie only the sorts of polls.
-     * So those can be proved to a voter who is not in the space.
-     */
-    public static final Sort<Boolean, Fence> BEFORE_POLLS = fence(63);
-
-    public static final Sort<Boolean, Fence> AFTER_POLLS = fence(71);
-
     /** One entry: how many rolls and polls the space has had. No number is given twice. */
     public static final Sort<Boolean, Long> POLL_COUNT =
             new Sort<>(64, Owner.Kind.SPACE, Format.NOTHING, Format.NUMBER);
@@ -192,8 +184,6 @@ public final class Sorts {
             LISTINGS,
             INVITED,
             SALT,
-            BEFORE_POLLS,
-            AFTER_POLLS,
             POLL_COUNT,
             ROLLS,
             POLLS,
@@ -232,14 +222,9 @@ public final class Sorts {
         return new Sort<>(tag, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NUMBER);
     }
 
+    /** A space by invitation keeps these in {@link Compartments}, so they can be proved to a voter who is not in it. */
     public static boolean isOfPolls(Sort<?, ?> sort) {
-        return sort.ownerKind() == Owner.Kind.SPACE
-                && sort.tag() > BEFORE_POLLS.tag()
-                && sort.tag() < AFTER_POLLS.tag();
-    }
-
-    private static Sort<Boolean, Fence> fence(int tag) {
-        return new Sort<>(tag, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Fence::decode, Fence::encode));
+        return sort.tag() >= POLL_COUNT.tag() && sort.tag() <= BALLOTS.tag();
     }
 
     private static <V> Sort<PollKey, V> ofPolls(int tag, Format<V> values) {

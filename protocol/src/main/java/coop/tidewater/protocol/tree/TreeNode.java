@@ -59,6 +59,25 @@ final class TreeNode {
         return new TreeNode(shelf, UNNUMBERED, TreePage.EMPTY, List.of());
     }
 
+    static TreeNode emptyDirectory(Shelf shelf) {
+        return new TreeNode(shelf, UNNUMBERED, TreePage.EMPTY_DIRECTORY, List.of());
+    }
+
+    boolean isOfADirectory() {
+        return page.isOfADirectory();
+    }
+
+    boolean isChanged() {
+        return isChanged;
+    }
+
+    Optional<byte[]> firstKey() {
+        if (!page.isLeaf()) {
+            return child(0).firstKey();
+        }
+        return page.count() == 0 ? Optional.empty() : Optional.of(page.key(0));
+    }
+
     boolean isLeafOf(int entries) {
         return page.isLeaf() && page.count() == entries;
     }
@@ -120,6 +139,36 @@ final class TreeNode {
         release();
         child(0).isChanged = true;
         return child(0).balancedAsRoot(key);
+    }
+
+    /** Moves the entries from that key on into a new tree, by changing one page of each level. Both must then be {@link #mendedAsRoot}. */
+    TreeNode cutAt(byte[] key) {
+        int item = page.floor(key);
+        TreePage whole = page;
+        isChanged = true;
+        if (whole.isLeaf()) {
+            int cut = whole.hasAt(item, key) ? item : item + 1;
+            page = whole.part(0, cut);
+            return new TreeNode(shelf, UNNUMBERED, whole.part(cut, whole.count()), List.of());
+        }
+        TreeNode first = child(item).cutAt(key);
+        List<@Nullable TreeNode> moved = children.subList(item + 1, whole.count());
+        var upper = new TreeNode(
+                shelf, UNNUMBERED, whole.part(item + 1, whole.count()).withLink(0, new byte[0]), moved);
+        upper.children.addFirst(first);
+        moved.clear();
+        page = whole.part(0, item + 1);
+        return upper;
+    }
+
+    /** The root, once the thin and empty pages along a cut have joined their neighbours. */
+    TreeNode mendedAsRoot(byte[] cut) {
+        TreeNode root = balancedAsRoot(cut);
+        for (TreeNode node = root; !node.page.isLeaf(); node = node.child(node.page.floor(cut))) {
+            node.balance(node.page.floor(cut), cut, true);
+            node.isChanged = true;
+        }
+        return root.balancedAsRoot(cut);
     }
 
     private void balance(int item, byte[] key, boolean isRemoval) {

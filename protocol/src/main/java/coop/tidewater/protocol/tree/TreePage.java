@@ -22,8 +22,13 @@ public final class TreePage {
 
     static final TreePage EMPTY = new TreePage(new byte[1], new int[] {1});
 
+    /** The level of a directory's leaves, whose values link to {@link Compartments}. No other tree grows so high. */
+    private static final int DIRECTORY_LEVEL = 16;
+
+    static final TreePage EMPTY_DIRECTORY = new TreePage(new byte[] {DIRECTORY_LEVEL}, EMPTY.starts);
+
     private static final int MAX_LEVEL = 32;
-    private static final int LINK_BYTES = Integer.BYTES + Hash.BYTES;
+    static final int LINK_BYTES = Integer.BYTES + Hash.BYTES;
 
     private final byte[] bytes;
     /** Where each item begins, and then where the last ends. */
@@ -84,7 +89,11 @@ public final class TreePage {
     }
 
     boolean isLeaf() {
-        return bytes[0] == 0;
+        return bytes[0] == 0 || bytes[0] == DIRECTORY_LEVEL;
+    }
+
+    boolean isOfADirectory() {
+        return bytes[0] >= DIRECTORY_LEVEL;
     }
 
     int count() {
@@ -101,7 +110,17 @@ public final class TreePage {
     }
 
     PageRef link(int item) {
-        int start = starts[item + 1] - LINK_BYTES;
+        return linkAt(bytes, starts[item + 1] - LINK_BYTES);
+    }
+
+    static byte[] bytesOf(PageRef link) {
+        return ByteBuffer.allocate(LINK_BYTES)
+                .putInt(link.page())
+                .put(link.hash().bytes())
+                .array();
+    }
+
+    static PageRef linkAt(byte[] bytes, int start) {
         return new PageRef(
                 ByteBuffer.wrap(bytes).getInt(start),
                 Hash.decode(new Decoder(bytes, start + Integer.BYTES, Hash.BYTES)));
@@ -167,9 +186,7 @@ public final class TreePage {
     }
 
     void setLink(int item, PageRef link) {
-        ByteBuffer.wrap(bytes, starts[item + 1] - LINK_BYTES, LINK_BYTES)
-                .putInt(link.page())
-                .put(link.hash().bytes());
+        System.arraycopy(bytesOf(link), 0, bytes, starts[item + 1] - LINK_BYTES, LINK_BYTES);
     }
 
     TreePage without(int item) {

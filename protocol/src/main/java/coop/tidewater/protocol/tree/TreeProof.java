@@ -21,6 +21,12 @@ public final class TreeProof {
         return proof.toBytes();
     }
 
+    /** Whether it shows nothing but the directory and the {@link Compartments} that were asked for. */
+    public static boolean isOfADividedTree(byte[] proof) {
+        return proof.length > 0
+                && TreePage.of(new Decoder(proof).bytes(TreePage.MAX_BYTES)).isOfADirectory();
+    }
+
     /** @throws UnprovedException if a page is wrong, missing or not needed */
     public static <T> T open(Optional<TreeRoot> root, byte[] proof, Function<OwnerTree, T> read) {
         var pages = new Decoder(proof);

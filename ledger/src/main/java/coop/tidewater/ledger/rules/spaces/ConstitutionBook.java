@@ -33,7 +33,6 @@ record ConstitutionBook(Records records, Trees trees, Meter meter, RollRules rol
         changed.bylaws().ifPresent(next -> {
             trees.of(Sorts.BYLAWS, next.space()).put(treasury, changed);
             rolls.addUses(next.space(), next.roll(), 1);
-            rolls.fenceOff(next.space());
         });
         trees.of(Sorts.CONSTITUTION, treasury).set(true, after);
         // It was charged by the board in its record. A motion that has come due is priced when it is written down.

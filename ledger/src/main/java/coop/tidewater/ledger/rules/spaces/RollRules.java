@@ -15,8 +15,8 @@ import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.tree.Entries;
-import coop.tidewater.protocol.tree.Fence;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,16 +127,25 @@ public record RollRules(Records records, Trees trees, Meter meter, long timeMill
         rolls.put(number, rolls.get(number).orElseThrow().usedBy(more));
     }
 
-    /** It goes with each new roll or poll. The space's own price covers it. */
-    void fenceOff(long space) {
+    /** So that a voter outside a space by invitation can be shown a poll, and nothing else. */
+    private void divide(long space) {
         if (!records.spaces().get(space).orElseThrow().open()) {
-            trees.of(Sorts.BEFORE_POLLS, space).put(true, new Fence());
-            trees.of(Sorts.AFTER_POLLS, space).put(true, new Fence());
+            trees.of(Sorts.POLLS.owner(space)).divide();
+        }
+    }
+
+    /** Before version 4 no tree was divided. It opens only those of spaces by invitation that can have polls. */
+    public void divideOldTrees() {
+        for (long number = 0; number < records.spaces().count(); number++) {
+            Space space = records.spaces().peek(number);
+            if (!space.open() && space.secrecy().isEmpty() && nextNumber(number) > 0) {
+                divide(number);
+            }
         }
     }
 
     long takeNumber(long space) {
-        fenceOff(space);
+        divide(space);
         long number = nextNumber(space);
         trees.of(Sorts.POLL_COUNT, space).put(true, number + 1);
         return number;

@@ -2,7 +2,9 @@ package coop.tidewater.node.api.privacy;
 
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.tree.Sort;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Who may have an answer. Seats, archives and the readers whom the operator trusts always may. {@link Permissions} finds out who belongs. */
@@ -32,11 +34,8 @@ public sealed interface Audience {
     /** Those who are in a space or invited to it; or every member, if anyone may join it. */
     record InSpace(long space) implements Audience {}
 
-    /**
-     * Those, and for the sorts of polls the voters: whoever is on a roll that elects officers there.
-     * Other voters get not even their own poll, since its proof shows a whole page of polls and ballots.
-     */
-    record Voters(long space) implements Audience {}
+    /** Those, whoever is on a roll that elects officers there, and whoever is on the roll that this part of its polls belongs to. */
+    record Voters(long space, Sort<?, ?> sort, OptionalLong rollOrPoll) implements Audience {}
 
     record AnyOf(List<Audience> audiences) implements Audience {}
 

@@ -90,7 +90,8 @@ final class Bearer implements Visitor {
                 "the keys of " + AccountName.of(account) + ", its guardians or officers, and the readers that it names";
             case Audience.InSpace(long space) -> "those who may be in space " + space;
             case Audience.Voters voters ->
-                wordsFor(new Audience.InSpace(voters.space())) + ", and those who elect officers there";
+                wordsFor(new Audience.InSpace(voters.space()))
+                        + ", those who elect officers there, and the voters whom it concerns";
             case Audience.AnyOf _, Audience.Owners _ -> "those whom it concerns";
         };
     }

@@ -4,13 +4,17 @@ import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.poll.PollKey;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.statement.StatementLine;
+import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The audiences of what is asked for by a number that does not say whose it is. */
 public final class Concerned {
@@ -24,6 +28,24 @@ public final class Concerned {
 
     public static Audience with(Payment row) {
         return new Audience.AnyOf(List.of(new Audience.Readers(row.payer()), new Audience.Readers(row.recipient())));
+    }
+
+    /** Of a sort of polls. */
+    public static Audience with(Query.OfEntry<?, ?> entry) {
+        boolean isRollOrPoll = entry.sort().equals(Sorts.ROLLS) || entry.sort().equals(Sorts.POLLS);
+        return new Audience.Voters(
+                entry.ownerNumber(),
+                entry.sort(),
+                isRollOrPoll ? OptionalLong.of((Long) entry.key()) : rollOrPollOf(entry.key()));
+    }
+
+    /** A list of voters or of ballots ends with its roll or its poll. Any other goes on to those of others. */
+    public static Audience with(Query.OfEntries<?, ?> list) {
+        return new Audience.Voters(list.ownerNumber(), list.sort(), rollOrPollOf(list.from()));
+    }
+
+    private static OptionalLong rollOrPollOf(Object key) {
+        return key instanceof PollKey(long number, long _) ? OptionalLong.of(number) : OptionalLong.empty();
     }
 
     private static Audience withPost(Response answer) {

@@ -69,7 +69,7 @@ public final class Permissions {
             case Audience.Voters voters ->
                 isKept(pass)
                         && (sees(pass.account(), voters.space())
-                                || new RollReader(ledger, voters.space()).admits(pass.account()));
+                                || new RollReader(ledger, voters.space()).admits(pass.account(), voters));
             case Audience.AnyOf(List<Audience> audiences) -> audiences.stream().anyMatch(each -> belongs(pass, each));
         };
     }

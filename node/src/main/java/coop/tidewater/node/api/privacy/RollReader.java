@@ -3,21 +3,41 @@ package coop.tidewater.node.api.privacy;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.Constitution;
+import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
+import coop.tidewater.protocol.tree.TreeProof;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Finds out whether an account may read a space's polls because it elects officers there. No moderator can then hide one from it. */
+/** Finds out whether an account that is outside a space may read of its polls. So no moderator can hide one from its voters. */
 record RollReader(Ledger ledger, long space) {
     private static final int BYLAWS_AT_ONCE = 64;
 
-    boolean admits(long account) {
-        // Without the fences, a proof would show the space's members and records too.
-        return entry(Sorts.BEFORE_POLLS, true).isPresent() && electingRolls().anyMatch(roll -> isOn(roll, account));
+    boolean admits(long account, Audience.Voters asked) {
+        return isDivided()
+                && (rollOf(asked).filter(roll -> isOn(roll, account)).isPresent()
+                        || electingRolls().anyMatch(roll -> isOn(roll, account)));
+    }
+
+    /** Before version 4 none is, and a proof would show the space's members and records too. */
+    private boolean isDivided() {
+        return TreeProof.isOfADividedTree(ledger.read(new Query.OfEntry<>(Sorts.POLL_COUNT, space, true))
+                .proof()
+                .body());
+    }
+
+    /** A roll that nothing uses concerns no voter yet. */
+    private Optional<Long> rollOf(Audience.Voters asked) {
+        Optional<Long> number = asked.rollOrPoll().stream().boxed().findFirst();
+        return asked.sort().equals(Sorts.POLLS) || asked.sort().equals(Sorts.BALLOTS)
+                ? number.flatMap(poll -> entry(Sorts.POLLS, poll)).map(Poll::roll)
+                : number.filter(roll -> entry(Sorts.ROLLS, roll)
+                        .filter(found -> found.uses() > 0)
+                        .isPresent());
     }
 
     private Stream<Long> electingRolls() {

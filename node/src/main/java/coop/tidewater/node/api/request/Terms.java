@@ -72,9 +72,9 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
             case Query.OfNumber number -> new Terms(DISK, new Audience.Objectors(number.account()), at);
             case Query.OfRun run -> new Terms(DISK, new Audience.Objectors(run.payer()), at);
             case Query.OfEntry<?, ?> entry
-            when Sorts.isOfPolls(entry.sort()) -> new Terms(DISK, new Audience.Voters(entry.ownerNumber()), at);
+            when Sorts.isOfPolls(entry.sort()) -> new Terms(DISK, Concerned.with(entry), at);
             case Query.OfEntries<?, ?> entries
-            when Sorts.isOfPolls(entries.sort()) -> new Terms(BULK, new Audience.Voters(entries.ownerNumber()), at);
+            when Sorts.isOfPolls(entries.sort()) -> new Terms(BULK, Concerned.with(entries), at);
             case Query.OfEntry<?, ?> entry -> new Terms(DISK, ofTree(entry.owner()), at);
             case Query.OfEntries<?, ?> entries -> new Terms(BULK, ofTree(entries.owner()), at);
             case Query.OfPage _ -> new Terms(BULK, OPERATORS, at);
