@@ -2,6 +2,7 @@
 import { expect } from "@playwright/test";
 import {
   ClosedSpace,
+  formatKeyFile,
   formatLink,
   Operation,
   provePossession,
@@ -191,6 +192,85 @@ test("a device is not removed while it alone opens something, and it hands that 
   await phone.confirm();
   await phone.counted();
   await expectAllToOpen(phone, space);
+});
+
+async function successorOf(old: Resident, town: Town) {
+  const next = new Resident(town, old.account, SigningKey.generate());
+  const newKey = await provePossession(next.key, old.account);
+  return {
+    next,
+    newKey,
+    link: formatLink(`${town.network.urls[0]}/`, { kind: "device", account: old.account, newKey }),
+  };
+}
+
+/** The second voter is told what may be lost, and is not stopped. */
+async function recover(old: Resident, [first, second]: [Resident, Resident], town: Town): Promise<Resident> {
+  const { next, newKey, link } = await successorOf(old, town);
+  await first.does({ kind: "recover", account: old.account, newKey });
+  const phone = await second.phone();
+  await phone.paste(link);
+  await expect(phone.dialog).toContainText("are lost with that key");
+  await phone.press("It is their device");
+  await expect.poll(async () => (await old.state())?.keys).toEqual([newKey.key]);
+  return next;
+}
+
+test("a recovered account takes over what only its earlier key opens, from that key's file", async ({ town }) => {
+  const { ann, space } = await withSecrets(town);
+  const guardians: [Resident, Resident] = [await town.enrol(), await town.enrol()];
+  await ann.names(guardians, 1n);
+  const phone = await visit(await recover(ann, guardians, town), space);
+  await expect(phone.posts).toContainText("Locked on this device");
+
+  await phone.open("Keys");
+  await phone.unfold("Old posts or references are locked");
+  for (const [key, said] of [
+    [SigningKey.generate(), "opens nothing that this device lacks"],
+    [ann.key as SigningKey, "now reads all that the earlier key could"],
+  ] as const) {
+    const buffer = Buffer.from(formatKeyFile({ key, account: undefined }));
+    await phone.page
+      .getByLabel("Choose the earlier key's file")
+      .setInputFiles({ name: "a.key", mimeType: "text/plain", buffer });
+    await expect(phone.page.getByText(said)).toBeVisible();
+  }
+  await phone.look("taken-over");
+
+  await phone.page.reload();
+  await expectAllToOpen(phone, space);
+});
+
+test("a removed device that has no file is added again, and then hands over", async ({ town }) => {
+  const { ann, space } = await withSecrets(town);
+  const old = await ann.phone();
+  const guardians: [Resident, Resident] = [await town.enrol(), await town.enrol()];
+  await ann.names(guardians, 1n);
+  const phone = await (await recover(ann, guardians, town)).phone();
+
+  await old.open("Keys");
+  await old.unfold("I have no file of this key");
+  await old.look("shut-out");
+  await phone.scan(old);
+  await phone.press("Add this device");
+
+  await expectAllToOpen(phone, space);
+});
+
+test("a treasury's device hands over to the one that its officers then put in its place", async ({ town }) => {
+  const { ann, space } = await withSecrets(town);
+  const officers = [await town.enrol(), await town.enrol()];
+  await ann.names(officers, 0n);
+  const { next, newKey, link } = await successorOf(ann, town);
+  const old = await ann.phone();
+  await old.paste(link);
+  await old.press("Hand over");
+  await expect(old.dialog).toBeHidden();
+  await old.page.context().close();
+
+  for (const officer of officers) await officer.does({ kind: "recover", account: ann.account, newKey });
+  await town.network.settle();
+  await expectAllToOpen(await next.phone(), space);
 });
 
 test("an erased post leaves another member's open page within seconds", async ({ town }) => {

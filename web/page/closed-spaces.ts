@@ -7,8 +7,10 @@ import {
   type KeyChange,
   keeps,
   pause,
+  type Signer,
   type Stranded,
   strandedBy,
+  takeOver,
   toHex,
 } from "../src/index.ts";
 import type { Session } from "./session.ts";
@@ -18,7 +20,7 @@ let retryMillis = 2_000;
 export const canOpenSpaces = async ({ key }: Session) => isSecureContext && (await key.openingSecret()) !== undefined;
 
 /** It hands over all that it can, and throws if that is not all. */
-async function handOverTo(session: Session, key: Uint8Array): Promise<void> {
+export async function handOverTo(session: Session, key: Uint8Array): Promise<void> {
   if (await canOpenSpaces(session)) await handOver(session.member, key, session.connection.once);
 }
 
@@ -37,6 +39,16 @@ export async function prepareFor(
   if (others.length === 0) return undefined;
   const readers = (await canOpenSpaces(session)) ? staying : staying.filter((key) => !isOwn(key));
   return strandedBy(session.member, { leaving: others, staying: readers }, session.connection.once);
+}
+
+/** Says whether that key opened anything which this device lacked. The account's other keys are then given it too. */
+export async function takeOverFrom(session: Session, former: Signer): Promise<boolean> {
+  if (!(await canOpenSpaces(session))) throw new Error("This browser's key cannot open them. Renew it first.");
+  try {
+    return await takeOver(session.member, former, session.connection.once);
+  } finally {
+    await session.handedOver.clear();
+  }
 }
 
 /** Gives each of the account's other keys what it lacks, whoever added it. */

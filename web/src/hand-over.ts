@@ -1,6 +1,7 @@
 /** What a change of an account's keys means for its closed spaces and sealed references, which open only for the keys that they were given to. */
 import type { KeyChange } from "./access.ts";
 import { ClosedSpace } from "./closed/closed-space.ts";
+import type { Signer } from "./crypto.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { handOverReferences, strandedReferences } from "./references.ts";
@@ -16,11 +17,30 @@ export interface Stranded {
  * only what is still missing.
  */
 export async function handOver(member: Member, key: Uint8Array, trying: Trying = {}): Promise<void> {
+  await passOn(member, key, (space) => space.handOver(key), trying);
+}
+
+/**
+ * The same the other way, from a key that may have left the account, as after a recovery. Says whether it opened anything that the
+ * member's key lacked.
+ */
+export function takeOver(member: Member, former: Signer, trying: Trying = {}): Promise<boolean> {
+  member.client.readAs(member.account, former).readAs(member.account, member.key);
+  return passOn(member, member.key.publicKey, (space) => space.takeOver(former), trying);
+}
+
+async function passOn(
+  member: Member,
+  heir: Uint8Array,
+  ofSpace: (space: ClosedSpace) => Promise<unknown>,
+  trying: Trying,
+): Promise<boolean> {
   const failures: unknown[] = [];
-  const note = (error: unknown) => failures.push(error);
-  await handOverReferences(member, key, trying).catch(note);
-  for (const space of await ClosedSpace.allOf(member, trying)) await space.handOver(key).catch(note);
+  const note = (error: unknown) => void failures.push(error);
+  const gains: unknown[] = [await handOverReferences(member, heir, trying).catch(note)];
+  for (const space of await ClosedSpace.allOf(member, trying)) gains.push(await ofSpace(space).catch(note));
   if (failures.length > 0) throw failures[0];
+  return gains.some(Boolean);
 }
 
 /** What the account could no longer read after that change, if anything. It throws if no node gives what it needs to tell. */

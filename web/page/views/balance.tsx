@@ -1,20 +1,37 @@
-import { accountName, hasKey, isLocked, MAX_AGE_MILLIS, monthliesOf, spendable } from "../../src/index.ts";
+import {
+  accountName,
+  hasKey,
+  isLocked,
+  MAX_AGE_MILLIS,
+  monthliesOf,
+  provePossession,
+  spendable,
+} from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
-import { Card, useNow } from "../parts.tsx";
+import { Card, Loaded, useNow } from "../parts.tsx";
 import { bounceOf } from "../rents.ts";
 import type { Session } from "../session.ts";
-import { credits, figure, setbackWords, span, when } from "../words.ts";
+import { credits, figure, KEEP_THE_KEY, setbackWords, span, when } from "../words.ts";
+import { Code } from "./codes.tsx";
 import { Who } from "./payee.tsx";
 
 const SHUT_OUT = "This device's key is no longer the account's, so it is shown nothing new.";
 
-export const ShutOut = () => (
+export const ShutOut = ({ session: { account, key } }: { session: Session }) => (
   <Card title="This device has been removed" class="narrow">
     <p role="alert">{SHUT_OUT}</p>
     <p>
       Your spaces and keys are on your other devices. To use this one again, remove its key in{" "}
       <a href="#settings">Settings</a>, and add it anew.
     </p>
+    <p>{KEEP_THE_KEY}</p>
+    <details>
+      <summary>I have no file of this key</summary>
+      <p>If nobody else has had it, add it again by this link. This page then hands over all that it opens.</p>
+      <Loaded load={() => provePossession(key, account)}>
+        {(newKey) => <Code link={{ kind: "device", account, newKey }} label="This device's link" />}
+      </Loaded>
+    </details>
   </Card>
 );
 

@@ -16,7 +16,16 @@ import { motionOf, surprisesOf, timingOf, whyRefused } from "../access-words.ts"
 import { prepareFor } from "../closed-spaces.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import type { Session } from "../session.ts";
-import { BROWSERS_FORGET, complaint, counted, keyWords, motionWords, operationWords, sentence } from "../words.ts";
+import {
+  BROWSERS_FORGET,
+  complaint,
+  counted,
+  KEEP_THE_KEY,
+  keyWords,
+  motionWords,
+  operationWords,
+  sentence,
+} from "../words.ts";
 
 /** Whether the member is asked to accept a loss, and whether they have. */
 type Loss = "unasked" | "refused" | "accepted";
@@ -104,9 +113,7 @@ export async function reviewChange(
       ...introduction,
       ...surprisesOf(expected, motion, access).map((words) => <Warning key={words}>{words}</Warning>),
       ...timingOf(expected, access),
-      removesOrAdds &&
-        isContested &&
-        "While this device is being voted out, it cannot tell whether only the others open some closed posts or sealed references.",
+      !changesOwnKeys && keys.leaving.length > 0 && KEEP_THE_KEY,
       <AcceptLoss key="loss" loss={loss} words={ALL_THE_SAME[isVote ? "removal" : change.kind]} />,
     ],
     button,

@@ -8,7 +8,6 @@ import {
   isLocked,
   keyCode,
   parseAccountName,
-  parseKeyFile,
   provePossession,
   queries,
   type SigningKey,
@@ -32,9 +31,7 @@ import {
 import type { Session } from "../session.ts";
 import { BROWSERS_FORGET, complaint, counted, keyWords, when } from "../words.ts";
 import { Code, OpenLink } from "./codes.tsx";
-import { withKeyFile } from "./key-file.tsx";
-
-const MAX_KEY_FILE_BYTES = 4_096;
+import { readKeyFile, withKeyFile } from "./key-file.tsx";
 
 export function Joining({ connection, keyring }: { connection: Connection; keyring: Keyring }) {
   const [key, wanted] = [keyring.key.value, keyring.wanted.value];
@@ -61,7 +58,7 @@ function NoKey({ keyring }: { keyring: Keyring }) {
   const error = useSignal("");
   const restore = async (file: File) => {
     try {
-      await keyring.restore(parseKeyFile(await file.slice(0, MAX_KEY_FILE_BYTES).text()));
+      await keyring.restore(await readKeyFile(file));
     } catch (thrown) {
       error.value = complaint(thrown);
     }

@@ -1,12 +1,23 @@
 /** Keys as files. A browser may delete what a site has stored, so every key that the page makes is a file too. */
 import { useSignal } from "@preact/signals";
-import { accountName, formatKeyFile, hasKey, type KeyFile, provePossession, type SigningKey } from "../../src/index.ts";
+import {
+  accountName,
+  formatKeyFile,
+  hasKey,
+  type KeyFile,
+  parseKeyFile,
+  provePossession,
+  type SigningKey,
+} from "../../src/index.ts";
+import { takeOverFrom } from "../closed-spaces.ts";
 import { Confirmation, ConfirmedForm, type Question } from "../confirmation.tsx";
 import { generateKey } from "../device-key.ts";
-import { download, Form } from "../parts.tsx";
+import { download, FileDrop, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { keyWords } from "../words.ts";
+import { complaint, keyWords } from "../words.ts";
 import { reviewChange } from "./change.tsx";
+
+const MAX_KEY_FILE_BYTES = 4_096;
 
 const saved = new WeakSet<SigningKey>();
 
@@ -70,6 +81,31 @@ export function UnsavedSpareKey({ session: { spares, access, account } }: { sess
       question={withKeyFile({ key, account }, question)}
       onClose={(isSaved) => (isPutOff.value = !isSaved)}
     />
+  );
+}
+
+export const readKeyFile = async (file: File) => parseKeyFile(await file.slice(0, MAX_KEY_FILE_BYTES).text());
+
+/** For a key that left the account before it had handed over. */
+export function TakeOver({ session }: { session: Session }) {
+  const said = useSignal("");
+  const take = async (file: File) => {
+    said.value = "Looking…";
+    try {
+      said.value = (await takeOverFrom(session, (await readKeyFile(file)).key))
+        ? "This device now reads all that the earlier key could."
+        : "That key opens nothing that this device lacks.";
+    } catch (error) {
+      said.value = `${complaint(error)} Keep the file.`;
+    }
+  };
+  return (
+    <details>
+      <summary>Old posts or references are locked</summary>
+      <p>A key that has left the account still opens what it could before. Its file does not leave this device.</p>
+      <FileDrop label="Choose the earlier key's file" onFile={take} />
+      <p role="status">{said.value}</p>
+    </details>
   );
 }
 

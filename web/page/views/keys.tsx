@@ -9,7 +9,7 @@ import { ClaimLists } from "./claims.tsx";
 import { OpenLink } from "./codes.tsx";
 import { AdoptBylaws, WhoElects } from "./elections.tsx";
 import { GiveAllowance, PayInvoice } from "./invoices.tsx";
-import { MakeSpareKey } from "./key-file.tsx";
+import { MakeSpareKey, TakeOver } from "./key-file.tsx";
 import { MandateList, SetUpMonthly } from "./mandates.tsx";
 import { AskToLeave } from "./membership.tsx";
 import { Readers } from "./readers.tsx";
@@ -84,6 +84,7 @@ function Devices({ session, account, access }: Governed) {
           <MakeSpareKey session={session} quiet />
         </>
       )}
+      {!session.connection.isInVersion1 && <TakeOver session={session} />}
     </Card>
   );
 }

@@ -6,7 +6,7 @@ import { isOnRoll } from "../../src/space-polls.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { Card, download, Field, type Fields, Folded, Form, useWatched } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { counted, slateWords } from "../words.ts";
+import { counted, KEEP_THE_KEY, slateWords } from "../words.ts";
 import { CallElection, Voters } from "./elections.tsx";
 import { OPEN_BALLOTS, OpenPoll } from "./open-poll.tsx";
 import { Who } from "./payee.tsx";
@@ -176,6 +176,7 @@ function Seating({ session, space, number, poll: { election, turn } }: Shown) {
         says: [
           "The old officers' approvals end, and monthly payments wait until the new ones confirm them.",
           "The treasury's own keys end too, until they give it one.",
+          KEEP_THE_KEY,
         ],
         button: "Yes, seat them",
         act: () => session.outbox.send({ kind: "seatBoard", space, poll: number, slate }),

@@ -31,6 +31,7 @@ export function Settings({
       title: "Remove your key from this browser?",
       says: [
         "It goes at once, with your receipts. Without a key file, another device or guardians, the account is lost for good.",
+        "So are the closed posts and sealed references that only this key opens, unless you keep its file.",
         session?.errands.value.some(({ fate }) => fate.kind === "waiting") &&
           "Something that you did is still waiting, and may yet happen.",
       ],

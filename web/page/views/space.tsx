@@ -106,7 +106,8 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
         {isIn && thread.posts.value.some(({ legibility }) => legibility === "awaiting key") && (
           <p class="notice" role="status">
             This device lacks the keys of some posts. They open here once another member, or your other device, next
-            opens this space.
+            opens this space. If only an earlier key of yours opens them, choose its file under <a href="#keys">Keys</a>
+            .
           </p>
         )}
         <ul class="posts" aria-label="Posts">

@@ -1,5 +1,6 @@
 import type { KeyChange } from "../access.ts";
 import { MAX_POST_BYTES, type Operation, type Outcome, type Seal, salted } from "../actions.ts";
+import type { Signer } from "../crypto.ts";
 import type { Trying } from "../failover.ts";
 import type { Member } from "../member.ts";
 import { queries } from "../queries.ts";
@@ -165,9 +166,26 @@ export class ClosedSpace {
     const given = this.#log.withoutTheUnavailable();
     const heir = { account: this.member.account, key };
     const held = await given.addressedTo(secrecy, heir);
+    await this.#passOn(given, secrecy, heir, held);
+  }
+
+  /**
+   * The same the other way, from a key that need not be the account's any more: it only opens, and this one reads and signs. Says whether it
+   * opened anything that this one lacked.
+   */
+  async takeOver(former: Signer): Promise<boolean> {
+    const { secrecy } = await this.#view.space();
+    const own = this.#log.withoutTheUnavailable();
+    const held = await own.secretsOf(secrecy, epochsAmong(await own.back(secrecy, Infinity)));
+    const given = new KeyLog(this.#view, this.#envelopes, { account: this.member.account, key: former });
+    return this.#passOn(given.withoutTheUnavailable(), secrecy, this.#own, new Set(held.keys()));
+  }
+
+  async #passOn(given: KeyLog, secrecy: Secrecy, heir: Holder, held: ReadonlySet<bigint>): Promise<boolean> {
     const lacking = epochsAmong(await given.back(secrecy, Infinity)).filter((epoch) => !held.has(epoch));
-    await this.#grant(given, secrecy, heir, lacking, async () => true);
+    const hasGranted = await this.#grant(given, secrecy, heir, lacking, async () => true);
     given.requireAllGiven();
+    return hasGranted;
   }
 
   /** Whether some posts open for one of this account's keys that are `leaving`, and for none that is `staying`. */
@@ -270,11 +288,15 @@ export class ClosedSpace {
     { account, key }: Holder,
     epochs: bigint[],
     mayHave: () => Promise<boolean>,
-  ): Promise<void> {
+  ): Promise<boolean> {
+    let hasGranted = false;
     for (const some of inParts(await log.owedTo(account, secrecy, epochs), MAX_EXCHANGED_EPOCHS)) {
       const secrets = await log.secretsOf(secrecy, some);
-      if (secrets.size > 0 && (await mayHave())) await this.#sendGrant(secrecy, key, secrets);
+      if (secrets.size === 0 || !(await mayHave())) continue;
+      await this.#sendGrant(secrecy, key, secrets);
+      hasGranted = true;
     }
+    return hasGranted;
   }
 
   /** A key epoch must list all devices that can read what is sealed for it. So a grant of the present one takes its place, and ends it. */

@@ -35,7 +35,7 @@ export class KeyLog {
   constructor(
     private readonly view: SpaceView,
     private readonly envelopes: Envelopes,
-    private readonly own: Member,
+    private readonly own: Pick<Member, "account" | "key">,
   ) {}
 
   /**

@@ -15,6 +15,7 @@ import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.proof.WholePost;
@@ -266,6 +267,14 @@ public final class SealedReferences {
         List<PublicKey> readers =
                 Stream.concat(Stream.of(device), presentDevices()).toList();
         return share(account, readers, held -> !isGivenTo(device, held), sign);
+    }
+
+    /** Gives a present key of the account all that a former one opens, or throws. Gives how many references it lacked. */
+    public static long takeOver(
+            LedgerClient client, long account, SigningKey former, SigningKey key, Function<Operation, Action> sign) {
+        client.readAs(account, former);
+        client.readAs(account, key);
+        return new SealedReferences(client, account).handOver(key.publicKey(), sign);
     }
 
     /** Lets that account's present devices read the references of its payments with this one, as after its recovery. */

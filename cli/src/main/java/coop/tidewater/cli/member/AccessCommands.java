@@ -135,7 +135,9 @@ public final class AccessCommands {
     /** A guardian or an officer has none of the account's keys, so cannot tell what they open. */
     private static void prepareRemoval(
             Voting voting, HandOver handOver, Session session, UnaryOperator<List<PublicKey>> change) {
-        if (!voting.isDryRun() && voting.ward() == voting.acting().signersAccount()) {
+        if (voting.ward() != voting.acting().signersAccount()) {
+            HandOver.warnOfRemoval(voting.acting(), session, voting.ward(), change);
+        } else if (!voting.isDryRun()) {
             handOver.prepare(voting.acting(), session, change, "removed");
         }
     }

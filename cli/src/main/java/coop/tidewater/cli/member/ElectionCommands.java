@@ -105,6 +105,7 @@ public final class ElectionCommands {
             @Parameters(paramLabel = "SPACE") long space,
             @Parameters(paramLabel = "POLL") long number)
             throws IOException {
+        acting.home().warn(HandOver.KEEP_THE_KEY);
         acting.perform(session -> new Operation.SeatBoard(
                 space,
                 number,

@@ -12,14 +12,23 @@ import coop.tidewater.client.closed.ClosedSpace;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** What comes before any change of the signer's own keys, so that the account goes on reading its closed spaces and sealed references. */
 final class HandOver {
+    /** For whoever removes a key without being able to tell what it opens. */
+    static final String KEEP_THE_KEY =
+            "closed posts and sealed references that only a leaving key opens are lost with that key. Whoever has it should keep it,"
+                    + " until a key that stays has run 'commons key hand-over --from' with it";
+
     private static final String WAY_OUT = " If the key cannot wait, add --leave-behind";
 
     @Option(
@@ -39,6 +48,9 @@ final class HandOver {
         PublicKey own = key.secret().publicKey();
         List<PublicKey> before = acting.sends() ? keysBeside(own, session, acting.signersAccount()) : List.of();
         if (before.isEmpty()) {
+            if (acting.sends()) {
+                warnOfRemoval(acting, session, acting.signersAccount(), change);
+            }
             return;
         }
         List<PublicKey> staying = change.apply(before);
@@ -71,6 +83,35 @@ final class HandOver {
             acting.home().warn(Words.explain(e));
             throw new CommandException(unsure);
         }
+    }
+
+    /** It never stops the vote, which may be against a thief. */
+    static void warnOfRemoval(Acting acting, Session session, long account, UnaryOperator<List<PublicKey>> change) {
+        boolean removes = Cards.of(session.client(), account)
+                .thenApply(now -> now.value()
+                        .map(card -> card.accessAt(now.block().timeMillis()).keys())
+                        .filter(keys -> !change.apply(keys).containsAll(keys))
+                        .isPresent())
+                .exceptionally(_ -> true)
+                .join();
+        if (removes) {
+            acting.home().warn(KEEP_THE_KEY);
+        }
+    }
+
+    /** From the named key, and from the account's others in the folder. Says whether that key now reads all that they could. */
+    static boolean takeOver(Wallet wallet, Session session, Wallet.Key key, Optional<Wallet.Key> named) {
+        Optional<Long> account = Optional.of(session.accountOf(key));
+        Stream<Wallet.Key> linked =
+                wallet.soundKeys().stream().filter(other -> other.account().equals(account));
+        Set<PublicKey> seen = new HashSet<>(Set.of(key.secret().publicKey()));
+        boolean isDone = true;
+        for (Wallet.Key former : Stream.concat(named.stream(), linked).toList()) {
+            if (seen.add(former.secret().publicKey())) {
+                isDone &= session.takeOver(key, former);
+            }
+        }
+        return isDone;
     }
 
     /**

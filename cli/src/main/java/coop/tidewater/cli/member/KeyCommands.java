@@ -14,6 +14,8 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,6 +77,9 @@ public final class KeyCommands {
                     .join();
             wallet.link(wallet.key(name), member.account());
             online.home().say("The key " + name + " speaks for " + AccountName.of(member.account()) + ".");
+            if (!HandOver.takeOver(wallet, session, wallet.key(name), Optional.empty())) {
+                online.home().warn("keep the account's earlier keys until 'commons key hand-over' has succeeded");
+            }
         }
     }
 
@@ -103,18 +108,47 @@ public final class KeyCommands {
 
     @Command(
             name = "hand-over",
-            description =
-                    "Let your account's other keys read all the closed spaces and sealed references that this one can.")
-    void handOver(@Mixin Acting acting) throws IOException {
+            description = {
+                "Let your account's other keys read all the closed spaces and sealed references that this one can.",
+                "It first takes over what the account's other keys in this folder open, even those that have been removed."
+            })
+    void handOver(
+            @Mixin Acting acting,
+            @Option(
+                            names = "--from",
+                            paramLabel = "KEY",
+                            description = "Take over from this earlier key too. Copy its file into the folder's keys/.")
+                    @Nullable
+                    String former,
+            @Option(
+                            names = "--to",
+                            paramLabel = "KEY",
+                            description =
+                                    "Hand over to this key too, before officers or guardians put it in this one's place. "
+                                            + DEVICE_HELP)
+                    @Nullable
+                    String successor)
+            throws IOException {
         acting.requirePlain("a hand-over");
+        Wallet wallet = acting.wallet();
+        Wallet.Key key = acting.key();
+        long account = acting.signersAccount();
+        Optional<Wallet.Key> named = Optional.ofNullable(former).map(wallet::key);
+        var heirs = new LinkedHashSet<PublicKey>();
+        if (successor != null) {
+            heirs.add(wallet.keyFor(account, successor).key());
+        }
         try (Session session = acting.open()) {
-            PublicKey own = acting.key().secret().publicKey();
-            Access access = session.access(acting.signersAccount());
-            boolean isDone = true;
-            for (PublicKey other : access.keys()) {
-                if (!other.equals(own) && access.keeps(other)) {
-                    isDone &= session.handOver(acting.key(), other);
-                }
+            Access access = session.access(account);
+            if (!access.empowers(key.secret().publicKey())) {
+                throw new CommandException("this key cannot act for the account now. Keep it, and once another can, run"
+                        + " 'commons key hand-over --from " + key.name() + "' with that one");
+            }
+            access.keys().stream().filter(access::keeps).forEach(heirs::add);
+            heirs.remove(key.secret().publicKey());
+            boolean isDone = HandOver.takeOver(wallet, session, key, named);
+            for (PublicKey heir : heirs) {
+                isDone &= session.handOver(key, heir);
             }
             if (!isDone) {
                 throw new CommandException("not all was handed over. Repeat the command later or with another --node");

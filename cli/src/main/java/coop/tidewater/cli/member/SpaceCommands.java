@@ -264,7 +264,8 @@ public final class SpaceCommands {
         String text = switch (opened.legibility()) {
             case READABLE -> ": " + Words.harmless(new String(opened.text().orElseThrow(), UTF_8));
             case ERASED -> ", erased";
-            case AWAITING_KEY -> ", locked for this key. A member's key gets it when another member next visits";
+            case AWAITING_KEY ->
+                ", locked for this key. A member's key gets it when another member next visits, or from an earlier key by 'commons key hand-over --from'";
             case WITHHELD -> ", from when you were not in the space";
             case GARBLED -> ", garbled";
         };

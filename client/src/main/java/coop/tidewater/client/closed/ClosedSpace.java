@@ -33,6 +33,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -203,14 +204,28 @@ public final class ClosedSpace {
         Secrecy secrecy = secrecy();
         KeyLog given = log.withoutTheUnavailable();
         var heir = new Holder(own.account(), next);
-        Set<Long> held = given.addressedTo(secrecy, heir);
-        grant(
-                given,
+        passOn(given, secrecy, heir, given.addressedTo(secrecy, heir)::contains);
+    }
+
+    /**
+     * The same the other way, from a key that need not be the account's any more: it only opens, and this one reads and signs. Says whether
+     * it opened anything that this one lacked.
+     */
+    public boolean takeOver(SigningKey former) {
+        Secrecy secrecy = secrecy();
+        KeyLog held = log.withoutTheUnavailable();
+        return passOn(
+                new KeyLog(view, envelopes, own.account(), former).withoutTheUnavailable(),
                 secrecy,
-                heir,
-                KeyLog.epochsAmong(given.back(secrecy)).filter(epoch -> !held.contains(epoch)),
-                _ -> true);
+                own,
+                epoch -> held.secretOf(secrecy, epoch).isPresent());
+    }
+
+    private boolean passOn(KeyLog given, Secrecy secrecy, Holder heir, Predicate<Long> isHeld) {
+        boolean hasGranted = grant(
+                given, secrecy, heir, KeyLog.epochsAmong(given.back(secrecy)).filter(isHeld.negate()), _ -> true);
         given.requireAllGiven();
+        return hasGranted;
     }
 
     /** Whether some posts open for one of this account's keys that leave, and for none that stays. It throws if no node gives some note. */
@@ -312,14 +327,19 @@ public final class ClosedSpace {
     }
 
     /** The recipient is checked last. Reads never go back, so no node can then hide a removal that came before any of these key epochs. */
-    private void grant(
+    private boolean grant(
             KeyLog notes, Secrecy secrecy, Holder recipient, Stream<Long> epochs, Predicate<Holder> mayHave) {
+        var hasGranted = new AtomicBoolean();
         epochs.takeWhile(epoch -> notes.epoch(epoch).isPresent())
                 .filter(epoch -> notes.entitles(secrecy, epoch, recipient.account()))
                 .gather(Gatherers.windowFixed(KeyNote.MAX_EXCHANGED_EPOCHS))
                 .map(some -> notes.secretsOf(secrecy, some))
                 .filter(secrets -> !secrets.isEmpty() && mayHave.test(recipient))
-                .forEach(secrets -> sendGrant(secrecy, envelopes.newGrant(recipient.key(), secrets)));
+                .forEach(secrets -> {
+                    sendGrant(secrecy, envelopes.newGrant(recipient.key(), secrets));
+                    hasGranted.set(true);
+                });
+        return hasGranted.get();
     }
 
     /** A key epoch must list all devices that can read what is sealed for it. So a grant of the present one takes its place, and ends it. */

@@ -1,0 +1,147 @@
+package coop.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.client.AccountName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Others can remove a key that has handed nothing over. What only it opens is lost no sooner than the key itself. */
+@Timeout(300)
+class KeysThatHaveLeftTest {
+    private static final String ADVICE = "commons key hand-over --from";
+
+    @TempDir
+    Path folder;
+
+    private SmallNetwork network;
+    private String alice;
+
+    @BeforeEach
+    void giveAliceSecrets() throws IOException {
+        network = new SmallNetwork(folder, true);
+        network.succeeds("space create Board --closed --as alice");
+        network.succeeds("space post 1 minutes --as alice");
+        network.succeeds("pay alice 5 --reference Plumber --as bob");
+        network.succeeds("key new next");
+        alice = AccountName.of(network.wallet().account("alice"));
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+    }
+
+    @Test
+    void aRecoveredAccountTakesOverFromTheKeyThatTurnsUp() throws IOException {
+        network.succeeds("access guardians bob carol --delay 86400 --as alice");
+        putAway("alice");
+        String said = recover();
+        waitOutTheDelay();
+        network.succeeds("key link next " + alice);
+        assertThat(read()).contains("locked").doesNotContain("minutes");
+
+        // As the page saves a key that has no account yet.
+        Files.write(
+                fileOf("found"),
+                Files.readAllLines(folder.resolve("alice.key")).stream()
+                        .filter(line -> !line.startsWith("account"))
+                        .toList());
+        network.succeeds("key hand-over --from found --as next");
+
+        putAway("found");
+        assertThatNextAloneReadsAll();
+        assertThat(said).contains(ADVICE);
+    }
+
+    @Test
+    void aTreasurysNewKeyTakesOverFromTheOldOneInItsFolder() throws IOException {
+        network.succeeds("access officers bob carol --as alice");
+        String said = recover();
+        network.succeeds("key link next alice");
+
+        putAway("alice");
+        assertThatNextAloneReadsAll();
+        assertThat(said).contains(ADVICE);
+    }
+
+    @Test
+    void aTreasurysKeyHandsOverBeforeItsOfficersReplaceIt() throws IOException {
+        network.succeeds("access officers bob carol --as alice");
+        String code = network.succeeds("key code next --for alice").strip();
+        network.succeeds("key hand-over --to " + code + " --as alice");
+        putAway("alice");
+        recover();
+        network.succeeds("key link next " + alice);
+
+        assertThatNextAloneReadsAll();
+    }
+
+    @Test
+    void aKeyThatWasVotedOutStillGivesWhatItAloneOpens() throws IOException {
+        Files.writeString(folder.resolve("add"), network.succeeds("key add next --sign-only --as alice"));
+        network.succeeds("send @add");
+        network.wallet().link(network.wallet().key("next"), AccountName.parse(alice));
+        String revoke =
+                "access revoke " + network.wallet().key("alice").secret().publicKey();
+        network.succeeds(revoke + " --leave-behind --as next");
+        String said = network.succeeds(revoke + " --as alice");
+        waitOutTheDelay();
+        assertThat(read()).contains("locked").doesNotContain("minutes");
+
+        network.succeeds("key hand-over --as next");
+
+        putAway("alice");
+        assertThatNextAloneReadsAll();
+        assertThat(said).contains(ADVICE);
+    }
+
+    /** The limit in docs/GUARANTEES.md. */
+    @Test
+    void whatOnlyALostKeyOpenedStaysLockedAndTheSpaceGoesOn() throws IOException {
+        network.succeeds("access guardians bob carol --delay 86400 --as alice");
+        putAway("alice");
+        assertThat(recover()).contains("lost with");
+        waitOutTheDelay();
+        network.succeeds("key link next " + alice);
+        network.succeeds("key hand-over --as next");
+        network.succeeds("space post 1 afresh --as next");
+
+        assertThat(read()).contains("afresh", "locked", ADVICE).doesNotContain("minutes");
+    }
+
+    private String recover() {
+        network.succeeds("access recover next --for " + alice + " --as bob");
+        return network.succeeds("access recover next --for " + alice + " --as carol");
+    }
+
+    private void waitOutTheDelay() throws IOException {
+        network.skipTo(LocalDate.now(ZoneOffset.UTC).plusDays(5));
+    }
+
+    private String read() {
+        return network.succeeds("space read 1 --as next");
+    }
+
+    private void assertThatNextAloneReadsAll() throws IOException {
+        putAway("bob");
+        assertThat(read()).contains("minutes");
+        assertThat(network.succeeds("statement next")).contains("Plumber");
+    }
+
+    private void putAway(String key) throws IOException {
+        Files.move(fileOf(key), folder.resolve(key + ".key"));
+    }
+
+    private Path fileOf(String key) {
+        return network.wallet().path().resolve("keys/" + key + ".key");
+    }
+}
