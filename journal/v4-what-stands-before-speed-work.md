@@ -13,8 +13,9 @@ their mechanisms, and so have the page's items 1 to 14. This entry lists what th
 | A landlord's arrears list months after a delayed motion has stopped the rent ([debts](v4-trying-the-book-of-debts.md)) | `OwedOrPaidTest`, expected to fail | Write the pending end into the landlord's tree. It belongs with the creditor's repeating invoice |
 | A row can repeat a request that was paid under version 1 (k-17) | Expected to fail | Have the libraries search the statement for rows, as they do for links |
 | A voter outside a private space cannot read their own poll, and so cannot replace a ballot by the command. An elector sees a few members' numbers | `PrivateDoorTest`, `PollCommandsTest` | Mended, by [compartments](v4-compartments.md) |
-| A recovery, a treasury's key and a key that is voted out are not checked for closed posts that only they open ([hand-over](v4-hand-over.md)) | None | The same check, where the old key can still be asked |
-| Paying by hand and confirming a link in the same second can pay twice, and two devices can open one poll twice | None | These may be inherent: the repeat is the same bytes |
+| A recovery, a treasury's key and a key that is voted out are not checked for closed posts that only they open | `KeysThatHaveLeftTest` | Mended: [the new key takes over](v4-keys-that-have-left.md) |
+| Two devices can open one poll twice | `MembersVotesTest` | Mended: [the ledger refuses the second](v4-one-poll-from-two-devices.md) |
+| Paying by hand and confirming a link in the same second can pay twice | None | This may be inherent: the repeat is the same bytes |
 
 Version 3's libraries also show a delay as ended too early after a stall. No later release can mend those, so the changelog says to upgrade them.
 

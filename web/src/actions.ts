@@ -463,6 +463,7 @@ const POLL_AND_RECORD_VERDICTS = [
   "not the owner",
   "already expired",
   "bylaws stand",
+  "already open",
 ] as const;
 const PRIVACY_VERDICTS = ["already taken", "keys changed", "wrong seal"] as const;
 export type Verdict =

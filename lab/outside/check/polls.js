@@ -4,7 +4,7 @@ import { Access } from './access.js';
 
 export const POLL_VERDICTS = {
   83: 'no such roll', 84: 'no such poll', 85: 'not on roll', 86: 'already voted', 87: 'poll closed', 88: 'unfit poll', 89: 'no bylaws', 90: 'not elected', 91: 'still kept',
-  95: 'bylaws stand',
+  95: 'bylaws stand', 96: 'already open',
 };
 const DAY_MILLIS = 86_400_000;
 const [SEATING_MILLIS, LONGEST_MILLIS, KEPT_MILLIS] = [14, 366, 400].map((days) => days * DAY_MILLIS);
@@ -57,9 +57,10 @@ export class Polls {
   openPoll(asked) {
     const { signer, space, quorum, closes, block } = asked;
     const roll = this.#of(space)[asked.roll];
+    const isOpen = this.#of(space).some((poll) => poll?.barsRepeats && poll.maker === signer && same(poll.question, asked.question) && block.time < poll.closes);
     return {
-      objections: { ...this.#asMember(signer, space), 'no such roll': !roll?.isFixed, 'unfit poll': quorum > roll?.voters.size || closes <= block.time || closes > block.time + LONGEST_MILLIS },
-      effect: () => this.#add(asked),
+      objections: { ...this.#asMember(signer, space), 'no such roll': !roll?.isFixed, 'already open': isOpen, 'unfit poll': quorum > roll?.voters.size || closes <= block.time || closes > block.time + LONGEST_MILLIS },
+      effect: () => Object.assign(this.#add(asked), { barsRepeats: block.version >= 4 }),
     };
   }
 

@@ -68,6 +68,25 @@ class MembersVotesTest {
     private Ledger ledger = town.open();
 
     @Test
+    void twoDevicesThatEachDrawARollOpenOnePoll() {
+        long[] rolls = {draw(3, 4), draw(3, 4)};
+        long first = create(CHAIR, opening(ROOF, rolls[0], 2));
+        town.run(ledger, 1_000);
+
+        assertThat(perform(CHAIR, opening(ROOF, rolls[1], 1))).isEqualTo(Verdict.ALREADY_OPEN);
+        assertThat(perform(3, opening(ROOF, rolls[1], 1))).isEqualTo(DONE);
+
+        town.run(ledger, Poll.KEPT.toMillis() + HOUR_MILLIS);
+        long second = create(CHAIR, opening(ROOF, rolls[1], 2));
+        assertThat(clear(CHAIR, first)).isEqualTo(DONE);
+        assertThat(perform(CHAIR, opening(ROOF, rolls[0], 2))).isEqualTo(Verdict.ALREADY_OPEN);
+
+        town.run(ledger, Poll.KEPT.toMillis() + HOUR_MILLIS);
+        assertThat(clear(CHAIR, second)).isEqualTo(DONE);
+        assertThat(Town.list(ledger, Sorts.QUESTIONS, SPACE)).containsOnlyKeys(ROOF.markFor(3));
+    }
+
+    @Test
     void eachVoterHasOneBallotUntilItCloses() {
         long poll = open(draw(3, 4, 5, 6));
 
@@ -851,7 +870,11 @@ class MembersVotesTest {
     }
 
     private Operation opening(long roll, long quorum) {
-        return new Operation.OpenPoll(SPACE, roll, ROOF, quorum, town.nowMillis() + HOUR_MILLIS);
+        return opening(ROOF, roll, quorum);
+    }
+
+    private Operation opening(Question question, long roll, long quorum) {
+        return new Operation.OpenPoll(SPACE, roll, question, quorum, town.nowMillis() + HOUR_MILLIS);
     }
 
     private long open(long roll) {

@@ -120,7 +120,7 @@ class WhoMayActTest {
     private final long otherSpace = create(FRIEND, new Operation.CreateSpace("Yard", true));
     private final long post = create(actor, operation("post"));
     private final long roll = create(actor, operation("draw a roll"));
-    private final long poll = create(actor, operation("open a poll"));
+    private final long poll = create(actor, opening("An earlier question?"));
 
     @ParameterizedTest
     @EnumSource
@@ -199,6 +199,11 @@ class WhoMayActTest {
         }
     }
 
+    private Operation opening(String question) {
+        return new Operation.OpenPoll(
+                space, roll, new Question(question, List.of("a", "b"), 1), 2, town.nowMillis() + 2 * DELAY.toMillis());
+    }
+
     private Operation operation(String deed) {
         NewKey recruit = NewKey.forEnrolment(NEW_KEY);
         var envelope = Operation.Publish.of(Post.mailboxOf(FRIEND), new byte[8]);
@@ -234,13 +239,7 @@ class WhoMayActTest {
                 new Operation.CallElection(space, roll, new Slate(TREASURY, Board.ofOfficers(trustees(7, 8), 2)));
             case "draw a roll" ->
                 new Operation.DrawRoll(space, OptionalLong.empty(), List.of(Town.STEWARD, 5L, 6L), true);
-            case "open a poll" ->
-                new Operation.OpenPoll(
-                        space,
-                        roll,
-                        new Question("?", List.of("a", "b"), 1),
-                        2,
-                        town.nowMillis() + 2 * DELAY.toMillis());
+            case "open a poll" -> opening("?");
             case "create a space" -> new Operation.CreateSpace("New", true);
             case "create a closed space" -> new Operation.CreateClosedSpace("New", false);
             case "join" -> new Operation.Join(otherSpace);

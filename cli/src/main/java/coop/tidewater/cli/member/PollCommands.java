@@ -104,7 +104,7 @@ public final class PollCommands {
             Optional<Map.Entry<Long, Poll>> equal = Lists.of(session.client(), Sorts.POLLS, space)
                     .filter(entry -> entry.getValue().convener() == acting.signersAccount()
                             && entry.getValue().question().equals(question)
-                            && entry.getValue().closesMillis() == closesMillis)
+                            && entry.getValue().isOpenAt(session.lastReadMillis()))
                     .findFirst();
             if (equal.isPresent()) {
                 throw new CommandException("no second poll was opened, because you have opened that already, as poll "

@@ -95,6 +95,9 @@ public enum Verdict {
     NOT_THE_OWNER(93, "only its owner may replace a record, and only they or a moderator delete it"),
     ALREADY_EXPIRED(94, "the time at which a record was to expire has passed"),
     BYLAWS_STAND(95, "the members elect its officers, so it stays a treasury until those bylaws are abolished"),
+    ALREADY_OPEN(
+            96,
+            "the account has opened a poll with that question and those options in the space, and it is still open"),
     NO_SUCH_CLAIM(100, "there is no such open claim"),
     CLAIM_EXISTS(101, "there is a claim of that name between the two already"),
     BEYOND_CLAIM(102, "that is more than is left of the claim"),

@@ -3,6 +3,7 @@ package coop.tidewater.protocol.poll;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
@@ -41,6 +42,13 @@ public record Question(String text, List<String> options, int mostChoices) {
 
     public boolean allows(List<Integer> choices) {
         return choices.size() <= mostChoices && choices.stream().allMatch(choice -> choice < options.size());
+    }
+
+    /** The same whatever the roll and the closing time, which each of a convener's devices chooses anew. */
+    public long markFor(long convener) {
+        var out = new Encoder().varint(convener);
+        encode(out);
+        return Hash.of(out).first() >>> 1;
     }
 
     public static Question decode(Decoder in) {

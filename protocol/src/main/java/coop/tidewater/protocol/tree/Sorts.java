@@ -11,6 +11,7 @@ import coop.tidewater.protocol.poll.BallotPaper;
 import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.poll.PollKey;
+import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.records.SpaceRecord;
@@ -122,6 +123,9 @@ public final class Sorts {
     public static final Sort<Boolean, Hash> SALT =
             new Sort<>(19, Owner.Kind.SPACE, Format.NOTHING, new Format<>(Hash::decode, Hash::encode));
 
+    /** By {@link Question#markFor}, the last poll in which a convener has put that question. A poll's price covers its entry. */
+    public static final Sort<Long, Long> QUESTIONS = new Sort<>(62, Owner.Kind.SPACE, Format.NUMBER, Format.NUMBER);
+
     /** One entry: how many rolls and polls the space has had. No number is given twice. */
     public static final Sort<Boolean, Long> POLL_COUNT =
             new Sort<>(64, Owner.Kind.SPACE, Format.NOTHING, Format.NUMBER);
@@ -184,6 +188,7 @@ public final class Sorts {
             LISTINGS,
             INVITED,
             SALT,
+            QUESTIONS,
             POLL_COUNT,
             ROLLS,
             POLLS,

@@ -25,9 +25,21 @@ public record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMilli
             return Outcome.of(Verdict.NO_SUCH_ROLL);
         }
         long lengthMillis = asked.closesMillis() - timeMillis;
-        return asked.quorum() > roll.size() || lengthMillis <= 0 || lengthMillis > Poll.MAX_LENGTH.toMillis()
-                ? Outcome.of(Verdict.UNFIT_POLL)
-                : add(asked.space(), pollOf(convener, asked, Optional.empty(), Optional.empty()));
+        if (asked.quorum() > roll.size() || lengthMillis <= 0 || lengthMillis > Poll.MAX_LENGTH.toMillis()) {
+            return Outcome.of(Verdict.UNFIT_POLL);
+        }
+        Entries<Long, Long> questions = trees.of(Sorts.QUESTIONS, asked.space());
+        long mark = asked.question().markFor(convener);
+        if (questions
+                .get(mark)
+                .flatMap(last -> find(asked.space(), last))
+                .filter(last -> last.isOpenAt(timeMillis))
+                .isPresent()) {
+            return Outcome.of(Verdict.ALREADY_OPEN);
+        }
+        Outcome outcome = add(asked.space(), pollOf(convener, asked, Optional.empty(), Optional.empty()));
+        outcome.created().ifPresent(number -> questions.put(mark, number));
+        return outcome;
     }
 
     /** For terms that are known to fit a fixed roll. */
@@ -121,6 +133,11 @@ public record PollBook(Trees trees, Meter meter, RollRules rolls, long timeMilli
             polls.put(number, poll.clearing());
         } else {
             polls.remove(number);
+            Entries<Long, Long> questions = trees.of(Sorts.QUESTIONS, space);
+            long mark = poll.question().markFor(signer);
+            if (questions.get(mark).equals(Optional.of(number))) {
+                questions.remove(mark);
+            }
             rolls.addUses(space, poll.roll(), -1);
             meter.hold(signer, -Prices.of(poll));
         }

@@ -33,9 +33,12 @@ public final class PollTouches {
             case Operation.DrawRoll part -> ofDrawing(part);
             case Operation.OpenPoll asked ->
                 andFurther(
-                        1,
+                        2,
                         space,
-                        Stream.of(at(Sorts.ROLLS, space, asked.roll()), at(Sorts.POLLS, space, Long.MAX_VALUE)));
+                        Stream.of(
+                                at(Sorts.ROLLS, space, asked.roll()),
+                                at(Sorts.QUESTIONS, space, asked.question().markFor(signer)),
+                                at(Sorts.POLLS, space, Long.MAX_VALUE)));
             case Operation.CallElection asked ->
                 andFurther(
                         1,
@@ -55,7 +58,7 @@ public final class PollTouches {
                                 at(Sorts.CONSTITUTION, slate.treasury(), true)));
             case Operation.ClearPoll(long _, long number) ->
                 andFurther(
-                        Operation.ClearPoll.MAX_ENTRIES / ITEMS_PER_TOUCH,
+                        1 + Operation.ClearPoll.MAX_ENTRIES / ITEMS_PER_TOUCH,
                         space,
                         Stream.of(
                                 at(Sorts.POLLS, space, number),
