@@ -354,6 +354,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [ci](v4-ci.md) CI from one queue
 - [v4-debts](v4-one-book-of-debts.md) One book of debts: a payment names what it pays, and nothing that can be named is forgotten
 - [v4-trying](v4-trying-the-book-of-debts.md) A treasury paid a part twice: what broke and what held when the debts were tried across an upgrade
+- [v4-a-stop](v4-a-stop-that-no-action-brings.md) A rent that a delayed motion had stopped stayed in its landlord's arrears
 - [v4-clients-ask](v4-clients-ask.md) A rent that was paid ahead was taken again: the library and the command offer debts, and guess nothing
 - [v4-fixtures](v4-fixtures-of-version-3.md) What version 3 stored, how encodings are pinned, and the upgrade that gave up at an expired vote
 - [Formulas](v4-formulas-are-evaluated.md) A workbook's formulas are evaluated, and its formats are shown

@@ -48,8 +48,8 @@ These are unchanged. The first four are now in the guide or the changelog.
   one of 15 owed 5. By its source, the page offers the whole invoice again there. Copying those records at the upgrade would open every creditor's tree in one block.
 - One sum for several months goes by name, and names no part. Of three folders that paid it at once, the statement stopped two. The ledger would stop only what exceeds the debt.
 - Version 3's command cannot read a treasury that has an approval of kind 12. It fails, and sends nothing.
-- **Open:** when a delayed motion ends or holds a rent, the landlord's tree hears of it only with the next action that touches that rent. Until then `claim list` and the mirror's `arrears`
-  showed March as owed of two rents that had stopped in February. Such a month cannot be collected. By its source, version 3 does the same. `OwedOrPaidTest` has a test that is expected to fail.
+- **[Mended since](v4-a-stop-that-no-action-brings.md):** when a delayed motion ends or holds a rent, the landlord's tree hears of it only with the next action that touches that rent. Until then `claim list` and the mirror's `arrears`
+  showed March as owed of two rents that had stopped in February. Such a month cannot be collected. By its source, version 3 does the same.
 
 ## What held
 

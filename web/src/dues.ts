@@ -1,5 +1,5 @@
 /** What an account is owed and what it owes, proved complete: its claims, and the months of rent that have none yet. */
-import { localMonthOf, type Monthly, monthliesOf, openMonths } from "./access.ts";
+import { localMonthOf, monthliesOf, openMonths } from "./access.ts";
 import type { Operation } from "./actions.ts";
 import { paymentOf } from "./book.ts";
 import { type Claim, type ClaimKey, changeClaim, claimCode, INVOICE, markOf, REFUND, slotOf } from "./claims.ts";
@@ -8,7 +8,7 @@ import { type Debt, isSameDebt } from "./debt.ts";
 import type { Trying } from "./failover.ts";
 import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
-import { CLAIMED_THROUGH, OWED_THROUGH, sorts, type Tenancy } from "./sorts.ts";
+import { CLAIMED_THROUGH, OWED_THROUGH, RENT_STOPS, sorts, type Tenancy } from "./sorts.ts";
 import type { Range, Sort } from "./tree.ts";
 import { MAX_VARINT, toHex, whole } from "./wire.ts";
 
@@ -19,7 +19,7 @@ const FEW_ENTRIES = 32;
 /** Or a tenant who changed a mandate in every block would hold the list up. Theirs may then show a month that has just been paid. */
 const MAX_READINGS = 4;
 
-type Terms = Pick<Tenancy, "name" | "amount" | "nextMonth"> & { readonly held?: boolean };
+type Terms = Pick<Tenancy, "name" | "amount" | "nextMonth"> & Partial<Pick<Tenancy, "held" | "hasBegun">>;
 
 interface Rent {
   readonly terms: Terms;
@@ -233,40 +233,60 @@ export class Dues {
     return [...dues.values()].filter(({ isAhead }) => looksAhead || !isAhead);
   }
 
-  async #tenants(): Promise<Rents> {
-    const entries = await this.#list(sorts.tenants, this.options.party ?? 0n, (payer) => payer);
-    return this.#withNotes(
-      CLAIMED_THROUGH,
-      new Map(entries.map(({ key, value }) => [key, value.map((terms) => ({ terms }))])),
+  /** The monthly payments to the account, by payer. */
+  async tenants(): Promise<Map<bigint, Tenancy[]>> {
+    const all = [...(await this.#presentTenants())].map(
+      ([payer, rents]) => [payer, rents.filter(({ hasEnded }) => !hasEnded).map(({ terms }) => terms)] as const,
     );
+    return new Map(all.filter(([, rents]) => rents.length > 0));
+  }
+
+  async #tenants(): Promise<Rents> {
+    return this.#withNotes(CLAIMED_THROUGH, await this.#presentTenants());
+  }
+
+  async #presentTenants(): Promise<Map<bigint, (Rent & { readonly terms: Tenancy })[]>> {
+    const entries = await this.#list(sorts.tenants, this.options.party ?? 0n, (payer) => payer);
+    const hasStops = entries.length > 0 && (this.client.verifier.version ?? 0n) >= 4n;
+    const stops = hasStops ? await this.#byClaimKey(RENT_STOPS) : [];
+    const time = stops.length > 0 ? (await this.#read(queries.account(this.account))).time : 0n;
+    const due = new Map(
+      stops
+        .filter(({ value }) => value.due <= time)
+        .map(({ key, value }) => [`${key.party} ${toHex(key.mark)}`, value]),
+    );
+    const present = (payer: bigint, terms: Tenancy) => {
+      const stop = due.size > 0 && due.get(`${payer} ${toHex(markOf(terms.name))}`);
+      return stop ? this.#stopped(terms, stop.due, stop.ends) : { terms };
+    };
+    return new Map(entries.map(({ key, value }) => [key, value.map((terms) => present(key, terms))]));
   }
 
   /** A motion whose time has come may have stopped some. Their months get claims only with the account's next action. */
   async #landlords(): Promise<Rents> {
     const { value, time } = await this.#read(queries.account(this.account));
     const present = monthliesOf(value, time);
-    const all = new Map<string, Rent & { readonly terms: Monthly }>(present.map((terms) => [terms.name, { terms }]));
-    const due = value?.extension?.pending?.due;
-    if (due !== undefined && due <= time) {
-      const [firstOpen = 0n] = openMonths(due);
-      for (const stored of monthliesOf(value, due - 1n)) {
-        const later = present.find(({ name }) => name === stored.name);
-        if (later && !later.held) continue;
-        // Since version 4 the running month stays owed, unless it may be a held rent's first.
-        const keepsIt = this.client.verifier.hadReachedBefore(4n, due) && (!later || stored.nextMonth < firstOpen);
-        all.set(stored.name, {
-          terms: later ?? stored,
-          hasEnded: !later,
-          owedThrough: stored.held ? undefined : firstOpen - (keepsIt ? 0n : 1n),
-        });
-      }
-    }
+    const due = value?.extension?.pending?.due ?? MAX_VARINT;
     const rents = new Map<bigint, Rent[]>();
-    for (const rent of all.values()) {
-      const { recipient } = rent.terms;
+    for (const terms of due <= time ? monthliesOf(value, due - 1n) : present) {
+      const { recipient } = terms;
+      const later = present.find(({ name }) => name === terms.name);
+      const rent = later && later.held === terms.held ? { terms } : this.#stopped(terms, due, !later);
       if (this.#isMeant(recipient)) rents.set(recipient, [...(rents.get(recipient) ?? []), rent]);
     }
     return this.#withNotes(OWED_THROUGH, rents);
+  }
+
+  /** Since version 4 the running month stays owed, unless it may be a held rent's first. */
+  #stopped<T extends Terms>(terms: T, due: bigint, hasEnded: boolean): Rent & { readonly terms: T } {
+    const [month = 0n] = openMonths(due);
+    const keepsIt =
+      this.client.verifier.hadReachedBefore(4n, due) && (hasEnded || terms.nextMonth < month || terms.hasBegun);
+    return {
+      terms: { ...terms, held: true },
+      hasEnded,
+      owedThrough: terms.held ? undefined : month - (keepsIt ? 0n : 1n),
+    };
   }
 
   /** Where a tenant had no room for claims, the ledger has noted only the last month. */

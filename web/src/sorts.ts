@@ -84,5 +84,10 @@ export const SHARED_REFERENCES = byNumber(80, "accounts", KeyNumber);
 export const RUNS = ofAccount(4, fixed(16), RunRecord);
 export const REQUESTS = ofAccount(6, fixed(8), record({ made: varint, byRow: flag }));
 export const PAID_LINKS = ofAccount(39, record({ mark: fixed(8), made: KeyNumber }), Nothing);
+/** By tenant and name, the mandates that a pending motion will end or hold. */
+export const RENT_STOPS = {
+  ...ofAccount(50, ClaimKey, record({ due: varint, ends: flag })),
+  putOff: (stop: { due: bigint; ends: boolean }, millis: bigint) => ({ ...stop, due: stop.due + millis }),
+};
 export const OWED_THROUGH = ofAccount(36, ClaimKey, KeyNumber);
 export const CLAIMED_THROUGH = ofAccount(37, ClaimKey, KeyNumber);

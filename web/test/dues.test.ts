@@ -7,7 +7,7 @@ import { hasSettledName, settledNamesOf } from "../src/collected.ts";
 import { markOf as hashOf } from "../src/crypto.ts";
 import { accessOf, type Client, Dues, type Query, queries, type Reading } from "../src/index.ts";
 import { listed } from "../src/references.ts";
-import { CLAIMED_THROUGH, OWED_THROUGH, sorts } from "../src/sorts.ts";
+import { CLAIMED_THROUGH, OWED_THROUGH, RENT_STOPS, sorts } from "../src/sorts.ts";
 import { text, toHex, varint } from "../src/wire.ts";
 
 const [TENANT, LANDLORD] = [4n, 9n];
@@ -73,6 +73,23 @@ test("a tenant lists her arrears though the motion that stopped the rent is not 
     verifier.version = 3n;
     assert.deepEqual(await owedMonths(TENANT, stored), [0n, 1n]);
   }
+});
+
+test("nor does her landlord list later months", async () => {
+  verifier.version = 4n;
+  const listed = (due: bigint, ends: boolean) =>
+    owedMonths(
+      LANDLORD,
+      undefined,
+      new Map<unknown, unknown>([
+        [sorts.tenants, { key: TENANT, value: [rent] }],
+        [RENT_STOPS, { key: { party: TENANT, mark: markOf("Rent"), slot: 0n }, value: { due, ends } }],
+      ]),
+    );
+  assert.deepEqual(await listed(MARCH, true), [0n, 1n, 2n]);
+  assert.deepEqual(await listed(MARCH, false), [0n, 1n, 2n]);
+  assert.deepEqual(await listed(MAY + 1n, true), [0n, 1n, 2n, 3n, 4n]);
+  verifier.version = 3n;
 });
 
 test("a rent that version 2 settled is known by its name, and a sealed transfer lists only zeros for it", () => {

@@ -8,9 +8,6 @@ import {
   localMonthOf,
   MAX_AGE_MILLIS,
   queries,
-  type Range,
-  type Reading,
-  sorts,
   type Tenancy,
 } from "../../src/index.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
@@ -34,16 +31,13 @@ interface Payer {
 
 /** Those accounts, and then all others who have a monthly payment to the member. */
 async function readPayers(session: Session, accounts: readonly bigint[]): Promise<Payer[]> {
-  const payers = new Map<bigint, Payer>();
-  for (let next: bigint | undefined = 0n; next !== undefined; ) {
-    const { value, time }: Reading<Range<bigint, readonly Tenancy[]> | undefined> = await session.connection.read(
-      queries.entries(sorts.tenants, session.account, next),
-    );
-    if (next === 0n) for (const account of accounts) payers.set(account, { account, rents: [], time });
-    for (const { key: account, value: rents } of value?.entries ?? []) payers.set(account, { account, rents, time });
-    next = value?.next;
-  }
-  return [...payers.values()];
+  const { time } = await session.connection.read(queries.card(session.account));
+  const tenants = await session.duesOf(session.account).tenants();
+  return [...new Set([...accounts, ...tenants.keys()])].map((account) => ({
+    account,
+    rents: tenants.get(account) ?? [],
+    time,
+  }));
 }
 
 /** Why something that the member may expect cannot be collected. */

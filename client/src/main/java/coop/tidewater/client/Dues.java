@@ -5,6 +5,7 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
+import coop.tidewater.protocol.access.RentStop;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
@@ -263,6 +264,44 @@ public final class Dues {
     /** The monthly payments to the account, by payer. */
     public Map<Long, List<Tenancy>> tenants() {
         var all = new HashMap<Long, List<Tenancy>>();
+        presentTenants()
+                .forEach((payer, rents) -> rents.stream()
+                        .filter(rent -> !rent.hasEnded)
+                        .forEach(rent -> all.computeIfAbsent(payer, _ -> new ArrayList<>())
+                                .add(rent.terms)));
+        return all;
+    }
+
+    /** When a tenant's pending motion will next change these lists, without any action. */
+    public OptionalLong nextChangeMillis() {
+        long timeMillis = timeMillis();
+        return stops().values().stream()
+                .mapToLong(RentStop::dueMillis)
+                .filter(dueMillis -> dueMillis > timeMillis)
+                .min();
+    }
+
+    private Map<ClaimKey, RentStop> stops() {
+        return version() >= Version.FOURTH ? byClaimKey(Sorts.RENT_STOPS) : Map.of();
+    }
+
+    private long timeMillis() {
+        return reader.read(new Query.OfAccount(account)).block().timeMillis();
+    }
+
+    private Map<Long, List<Rent>> presentTenants() {
+        Map<Long, List<Rent>> rents = asRents(listedTenants());
+        Map<ClaimKey, RentStop> stops = rents.isEmpty() ? Map.of() : stops();
+        long timeMillis = stops.isEmpty() ? 0 : timeMillis();
+        rents.forEach((payer, own) -> own.replaceAll(rent -> {
+            RentStop stop = stops.get(ClaimKey.of(payer, rent.terms.name(), 0));
+            return stop == null || stop.dueMillis() > timeMillis ? rent : stopped(rent.terms, stop);
+        }));
+        return rents;
+    }
+
+    private Map<Long, List<Tenancy>> listedTenants() {
+        var all = new HashMap<Long, List<Tenancy>>();
         if (party.isEmpty()) {
             forEach(Sorts.TENANTS, 0L, _ -> true, all::put);
         } else if (party.getAsLong() != ClaimKey.ANYBODY) {
@@ -294,46 +333,36 @@ public final class Dues {
     }
 
     private Map<Long, List<Rent>> rentsToIt() {
-        return withNotes(Sorts.CLAIMED_THROUGH, asRents(tenants()));
+        return withNotes(Sorts.CLAIMED_THROUGH, presentTenants());
     }
 
     /** A motion whose time has come may have stopped some. Their months get claims only with the account's next action. */
     private Map<Long, List<Rent>> ownRents() {
         Reading<Account> own = reader.read(new Query.OfAccount(account));
-        Map<Long, List<Rent>> rents = asRents(landlordsIn(own));
-        own.value().flatMap(Account::extended).ifPresent(stored -> {
-            Access present = stored.at(own.block().timeMillis());
-            stored.monthlies()
-                    .filter(rent ->
-                            isMeant(rent.recipient()) && !present.mandates().contains(rent))
-                    .forEach(rent -> {
-                        boolean hasEnded = present.mandate(rent.name()).isEmpty();
-                        long last = rent.held()
-                                ? -1
-                                : lastOwed(
-                                        rent,
-                                        hasEnded,
-                                        stored.pending().orElseThrow().dueMillis());
-                        List<Rent> between = rents.computeIfAbsent(rent.recipient(), _ -> new ArrayList<>());
-                        if (hasEnded) {
-                            between.add(new Rent(
-                                    new Tenancy(rent.name(), rent.amount(), rent.nextMonth(), false, false),
-                                    true,
-                                    last));
-                        } else {
-                            between.replaceAll(held ->
-                                    held.terms.name().equals(rent.name()) ? new Rent(held.terms, false, last) : held);
-                        }
-                    });
-        });
+        var rents = new HashMap<Long, List<Rent>>();
+        own.value()
+                .ifPresent(found -> found.extended()
+                        .ifPresent(stored -> stored.monthlies()
+                                .filter(mandate -> isMeant(mandate.recipient()))
+                                .forEach(mandate -> {
+                                    Tenancy terms = Tenancy.of(mandate, found, false);
+                                    rents.computeIfAbsent(mandate.recipient(), _ -> new ArrayList<>())
+                                            .add(RentStop.of(mandate, stored)
+                                                    .filter(stop -> stop.dueMillis()
+                                                            <= own.block().timeMillis())
+                                                    .map(stop -> stopped(terms, stop))
+                                                    .orElseGet(() -> new Rent(terms, false, -1)));
+                                })));
         return withNotes(Sorts.OWED_THROUGH, rents);
     }
 
     /** Since version 4 the running month stays owed. If that may be a held rent's first, it is listed as held until the ledger has said. */
-    private long lastOwed(Mandate.Monthly rent, boolean hasEnded, long stoppedMillis) {
-        long month = Months.earliestAt(stoppedMillis);
-        boolean isInVersion4 = version() >= Version.FOURTH && stoppedMillis / 1000 >= firstSecondOfVersion4();
-        return isInVersion4 && (hasEnded || rent.nextMonth() < month) ? month : month - 1;
+    private Rent stopped(Tenancy terms, RentStop stop) {
+        long month = Months.earliestAt(stop.dueMillis());
+        boolean keepsIt = version() >= Version.FOURTH
+                && stop.dueMillis() / 1000 >= firstSecondOfVersion4()
+                && (stop.ends() || terms.nextMonth() < month || terms.hasBegun());
+        return new Rent(terms.onHold(), stop.ends(), terms.held() ? -1 : keepsIt ? month : month - 1);
     }
 
     private static Map<Long, List<Rent>> asRents(Map<Long, List<Tenancy>> tenancies) {
@@ -360,7 +389,7 @@ public final class Dues {
 
     /** The rents and the claims are read at different blocks. They fit together for each party whose rents are the same before and after. */
     private List<Due> steadily(Sort<ClaimKey, Claim> sort, Supplier<Map<Long, List<Rent>>> readRents) {
-        long timeMillis = reader.read(new Query.OfAccount(account)).block().timeMillis();
+        long timeMillis = timeMillis();
         var all = new TreeMap<Place, Due>(Place.ORDER);
         Map<Long, List<Rent>> rents = readRents.get();
         Predicate<Long> isWanted = _ -> true;

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.access.RentStop;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.claim.Claim;
@@ -73,6 +74,27 @@ class DuesTest {
 
             assertThat(owedMonths(dues(TENANT, accountWith(stored), Map.of()).owedBy()))
                     .containsExactly(0L, 1L, 2L);
+        }
+    }
+
+    @Test
+    void norDoesHerLandlordListLaterMonths() {
+        Account tenant = accountWith(Access.of(key).withMandate("Rent", Optional.of(rent)));
+        for (RentStop stop : List.of(
+                new RentStop(MARCH_MILLIS, true),
+                new RentStop(MARCH_MILLIS, false),
+                new RentStop(MAY.timeMillis() + 1, true))) {
+            Dues dues = dues(
+                            LANDLORD,
+                            accountWith(Access.of(key)),
+                            Map.of(
+                                    Sorts.TENANTS, Map.entry(TENANT, Tenancy.of(tenant, LANDLORD)),
+                                    Sorts.RENT_STOPS, Map.entry(ClaimKey.of(TENANT, "Rent", 0), stop)))
+                    .with(TENANT);
+            boolean isDue = stop.dueMillis() == MARCH_MILLIS;
+
+            assertThat(owedMonths(dues.owedTo())).isEqualTo(isDue ? List.of(0L, 1L, 2L) : List.of(0L, 1L, 2L, 3L, 4L));
+            assertThat(dues.tenants()).hasSize(isDue && stop.ends() ? 0 : 1);
         }
     }
 

@@ -7,11 +7,13 @@ import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.access.Office;
+import coop.tidewater.protocol.access.RentStop;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
@@ -42,6 +44,7 @@ class ListsTest {
     /** Works every list out from the accounts alone. */
     static void requireTrueLists(Ledger ledger) {
         StateSummary summary = ledger.read(new Query.OfGovernance()).proof().summary();
+        var stops = new HashMap<Long, Map<ClaimKey, RentStop>>();
         var expected = new HashMap<List<Object>, Map<Long, Object>>();
         for (long each = 0; each < summary.accounts().count(); each++) {
             long number = each;
@@ -62,12 +65,23 @@ class ListsTest {
                 }
             });
             account.extended().ifPresent(access -> {
+                access.monthlies()
+                        .forEach(rent -> RentStop.of(rent, access)
+                                .ifPresent(stop -> stops.computeIfAbsent(rent.recipient(), _ -> new HashMap<>())
+                                        .put(ClaimKey.of(number, rent.name(), 0), stop)));
                 Office.in(access).forEach((trustee, office) -> expect.accept(List.of(Sorts.WARDS, trustee), office));
                 access.monthlies()
                         .forEach(rent -> expect.accept(
                                 List.of(Sorts.TENANTS, rent.recipient()),
                                 termsOf(Tenancy.of(account, rent.recipient()))));
             });
+        }
+        for (long owner = 0;
+                owner < summary.extentOf(Sorts.TENANTS.ownerKind().table()).count();
+                owner++) {
+            assertThat(Town.list(ledger, Sorts.RENT_STOPS, owner, ClaimKey.firstOf(0)))
+                    .as("the pending stops of %d", owner)
+                    .isEqualTo(stops.getOrDefault(owner, Map.of()));
         }
         for (Sort<Long, ?> sort :
                 List.of(Sorts.ACCOUNTS, Sorts.MEMBERS, Sorts.MODERATORS, Sorts.INVITED, Sorts.WARDS, Sorts.TENANTS)) {

@@ -13,6 +13,8 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.access.RentStop;
+import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
@@ -159,17 +161,80 @@ class OwedOrPaidTest extends TenantAndLandlord {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "v4-trying-the-book-of-debts: only a later action tells the landlord's tree",
-            withExceptions = AssertionError.class)
     void aRentThatADelayedMotionHasEndedLeavesItsLandlordsList() {
         perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
         grant("Rent", 30, JANUARY);
         becomeTreasury();
+        assertThat(landlordsTenancies()).hasSize(1);
         town.pass(DELAY.toMillis());
         bill(LANDLORD, 9, "No. 7", 1);
 
-        assertThat(Town.list(ledger, Sorts.TENANTS, LANDLORD, 0L)).isEmpty();
+        assertThat(landlordsTenancies()).isEmpty();
+    }
+
+    @Test
+    void oneThatARecoveryHasHeldIsListedAsHeldHoweverLongTheNetworkStalled() {
+        vote(new Motion.Appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY)));
+        grant("Rent", 30, JANUARY);
+        Stream.of(5L, 6L).forEach(guardian -> perform(guardian, recovery(TENANT)));
+        passDays(20);
+        bill(LANDLORD, 9, "No. 7", 1);
+        assertThat(landlordsTenancies()).map(Tenancy::held).containsExactly(false);
+
+        town.pass(DELAY.toMillis());
+        bill(LANDLORD, 9, "No. 8", 1);
+        assertThat(landlordsTenancies()).map(Tenancy::held).containsExactly(true);
+    }
+
+    @Test
+    void oneWhoseMotionIsWithdrawnStays() {
+        perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
+        grant("Rent", 30, JANUARY);
+        becomeTreasury();
+        vote(Motion.WITHDRAW);
+        town.pass(DELAY.toMillis());
+        bill(LANDLORD, 9, "No. 7", 1);
+
+        assertThat(landlordsTenancies()).hasSize(1);
+    }
+
+    @Test
+    void soDoesOneWhoseRecoveryRestedOnAGuardiansLostKey() {
+        vote(new Motion.Appoint(Board.ofGuardians(trustees(5, 6), 2, DELAY)));
+        grant("Rent", 30, JANUARY);
+        perform(5, new Operation.AddKey(NewKey.forRotation(Town.key("tablet"), 5)));
+        Stream.of(5L, 6L).forEach(guardian -> perform(guardian, recovery(TENANT)));
+        perform(5, new Operation.Vote(5, new Motion.Revoke(Town.keyOf(5).publicKey())));
+        town.pass(DELAY.toMillis());
+        bill(LANDLORD, 9, "No. 7", 1);
+
+        assertThat(landlordsTenancies()).map(Tenancy::held).containsExactly(false);
+    }
+
+    @Test
+    void aMotionFromBeforeTheUpgradeEndsItToo() {
+        foundIn(3);
+        perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
+        grant("Rent", 30, JANUARY);
+        becomeTreasury();
+        upgrade();
+        assertThat(landlordsTenancies()).hasSize(1);
+        town.pass(DELAY.toMillis());
+
+        assertThat(landlordsTenancies()).isEmpty();
+    }
+
+    /** From the landlord's tree alone, as the protocol tells a client to read it. */
+    private List<Tenancy> landlordsTenancies() {
+        Map<ClaimKey, RentStop> stops = Town.list(ledger, Sorts.RENT_STOPS, LANDLORD, ClaimKey.firstOf(0));
+        return Town.list(ledger, Sorts.TENANTS, LANDLORD).getOrDefault(TENANT, List.of()).stream()
+                .flatMap(rent -> switch (stops.get(ClaimKey.of(TENANT, rent.name(), 0))) {
+                    case RentStop stop
+                    when stop.dueMillis() <= town.nowMillis() ->
+                        stop.ends() ? Stream.empty() : Stream.of(rent.onHold());
+                    case null, default -> Stream.of(rent);
+                })
+                .toList();
     }
 
     @Test

@@ -63,6 +63,9 @@ final class AccountRows {
     /** To the balances, by lines that are queued. */
     private final Map<Long, Long> changes = new TreeMap<>();
 
+    /** By landlord, when a tenant's pending motion will change its claims. */
+    private final Map<Long, Long> claimsChangeMillis = new HashMap<>();
+
     /** Up to which the entries are taken. */
     private volatile long position;
 
@@ -357,10 +360,24 @@ final class AccountRows {
         askForLines(account, start.point.chain());
     }
 
+    /** Its mark then has that time, until it is past. So they are read again then, and after a restart. */
+    void expectClaimsToChange(long account, long timeMillis) {
+        if (!Long.valueOf(timeMillis).equals(claimsChangeMillis.put(account, timeMillis))) {
+            database.queue("update accounts set claims_mark = ? where account = ?", CHANGED_BY_AN_ENTRY, account);
+            followed.computeIfPresent(
+                    account,
+                    (_, known) ->
+                            new Followed(known.sincePosition, known.hasBalance, known.accessMark, CHANGED_BY_AN_ENTRY));
+        }
+    }
+
     private Followed write(long account, Followed before, Account found, BlockHeader block) {
         Access access = found.accessAt(block.timeMillis());
         var now = new Followed(
-                before.sincePosition, before.hasBalance, accessMarkOf(access), ClaimRows.markOf(found, block));
+                before.sincePosition,
+                before.hasBalance,
+                accessMarkOf(access),
+                ClaimRows.markOf(found, block, claimsChangeMillis.getOrDefault(account, 0L)));
         database.queue(
                 """
                 update accounts set credit_limit = ?, is_steward = ?, is_treasury = ?, is_frozen = ?, is_locked = ?, is_closed = ?,

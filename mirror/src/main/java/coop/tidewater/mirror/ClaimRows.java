@@ -31,6 +31,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -59,13 +60,20 @@ final class ClaimRows {
                 union select recipient, payer from rents""", row -> new Parties(row.getLong(1), row.getLong(2)), ClaimKey.ANYBODY));
     }
 
-    /** Of all that an account's claims and debts follow from; 0 if it can have none. */
-    static long markOf(Account account, BlockHeader block) {
+    /**
+     * Of all that an account's claims and debts follow from; 0 if it can have none.
+     *
+     * @param changeMillis when a tenant's pending motion changes them, or 0
+     */
+    static long markOf(Account account, BlockHeader block, long changeMillis) {
         Access access = account.accessAt(block.timeMillis());
         if (account.tree().isEmpty() && access.mandates().isEmpty()) {
             return 0;
         }
         var out = new Encoder().varint(Months.at(block.timeMillis(), ZoneId.systemDefault()));
+        if (block.timeMillis() < changeMillis) {
+            out.varint(changeMillis);
+        }
         account.tree().ifPresent(root -> root.encode(out));
         return Hash.of(out.list(access.mandates(), Mandate::encode)).first();
     }
@@ -137,11 +145,13 @@ final class ClaimRows {
         return () -> {
             Dues all = Dues.ofAnyAge(client, creditor);
             Dues dues = debtor.isEmpty() ? all : all.with(Long.parseLong(debtor));
+            OptionalLong changeMillis = all.nextChangeMillis();
             Collection<Due> claims = merged(dues.receivables().owed(), dues.settled());
             Map<Long, List<Tenancy>> tenants = dues.tenants();
             return () -> {
                 if (accounts.follows(creditor)) {
                     deleteClaims(creditor, debtor);
+                    changeMillis.ifPresent(millis -> accounts.expectClaimsToChange(creditor, millis));
                     claims.forEach(due -> insert("claims", due));
                     tenants.forEach((payer, rents) -> rents.forEach(rent -> insert(creditor, payer, rent)));
                 }

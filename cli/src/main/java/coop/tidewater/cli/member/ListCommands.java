@@ -9,10 +9,12 @@ import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -66,11 +68,16 @@ public final class ListCommands {
             @Parameters(paramLabel = ACCOUNT, description = MemberCommands.ACCOUNT_HELP) String account)
             throws IOException {
         Unit unit = online.unit();
-        show(
-                online,
-                Sorts.TENANTS,
-                online.home().wallet().account(account),
-                rents -> rents.stream().map(rent -> describe(rent, unit)).collect(Collectors.joining(";")));
+        long landlord = online.home().wallet().account(account);
+        String name = "account " + AccountName.of(landlord);
+        try (Session session = online.open()) {
+            session.find(new Query.OfAccount(landlord), name);
+            var all = new TreeMap<>(session.duesOf(landlord).tenants());
+            all.forEach((payer, rents) -> online.home()
+                    .say(AccountName.of(payer)
+                            + rents.stream().map(rent -> describe(rent, unit)).collect(Collectors.joining(";"))));
+            sayThatIsAll(all.size(), name, online.home(), session);
+        }
     }
 
     @Command(

@@ -290,13 +290,12 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
 
     private Stream<Touch> ofVote(long ward, Motion motion) {
         return switch (motion) {
-            case Motion.Halt _,
-                    Motion.Withdraw _,
-                    Motion.Lapse _,
-                    Motion.Pay _,
-                    Motion.PayDebt _,
-                    Motion.OfClaim _,
-                    Motion.OfBylaws _ -> ofPending(ward);
+            // It may start a delay again. A halt can stop only one whose start was counted.
+            case Motion.Withdraw _ ->
+                Stream.concat(
+                        accessOf(ward).flatMap(Access::monthlies).map(rent -> ofStop(ward, rent)), ofPending(ward));
+            case Motion.Halt _, Motion.Lapse _, Motion.Pay _, Motion.PayDebt _, Motion.OfClaim _, Motion.OfBylaws _ ->
+                ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(
                         Stream.of(
@@ -350,10 +349,15 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return Stream.concat(
                 Stream.of(
                         at(Sorts.TENANTS, rent.recipient(), payer),
-                        at(Sorts.ACCEPTED_TENANTS, rent.recipient(), payer)),
+                        at(Sorts.ACCEPTED_TENANTS, rent.recipient(), payer),
+                        ofStop(payer, rent)),
                 rent.isDueIn(Months.earliestAt(timeMillis))
                         ? ofMonth(rent.recipient(), payer, rent.name())
                         : Stream.empty());
+    }
+
+    private static Touch ofStop(long payer, Mandate.Monthly rent) {
+        return from(Sorts.RENT_STOPS, rent.recipient(), () -> ClaimKey.of(payer, rent.name(), 0), 0);
     }
 
     private Stream<Touch> ofRows(long payer, Operation.PayBatch batch) {

@@ -16,6 +16,10 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
         return nextMonth <= month;
     }
 
+    public Tenancy onHold() {
+        return new Tenancy(name, amount, nextMonth, true, hasBegun);
+    }
+
     public static List<Tenancy> decodeAll(Decoder from) {
         return from.list(
                 Access.MAX_MANDATES,
@@ -40,17 +44,17 @@ public record Tenancy(String name, long amount, long nextMonth, boolean held, bo
     /** @param hasSettledTheMonthBefore by the payer's tree. Its record knows only of months that were settled before version 4 */
     public static List<Tenancy> of(Account payer, long recipient, Predicate<Mandate.Monthly> hasSettledTheMonthBefore) {
         return payer.extended().stream()
-                .flatMap(access -> access.monthlies()
-                        .filter(rent -> rent.recipient() == recipient)
-                        .map(rent -> new Tenancy(
-                                rent.name(),
-                                rent.amount(),
-                                rent.nextMonth(),
-                                rent.held(),
-                                rent.nextMonth() > 0
-                                        && (hasSettledTheMonthBefore.test(rent)
-                                                || hasBegun(rent, payer.collected(), access)))))
+                .flatMap(Access::monthlies)
+                .filter(rent -> rent.recipient() == recipient)
+                .map(rent -> of(rent, payer, rent.nextMonth() > 0 && hasSettledTheMonthBefore.test(rent)))
                 .toList();
+    }
+
+    public static Tenancy of(Mandate.Monthly rent, Account payer, boolean hasSettledTheMonthBefore) {
+        boolean hasBegun = hasSettledTheMonthBefore
+                || (rent.nextMonth() > 0
+                        && hasBegun(rent, payer.collected(), payer.extended().orElseThrow()));
+        return new Tenancy(rent.name(), rent.amount(), rent.nextMonth(), rent.held(), hasBegun);
     }
 
     private static boolean hasBegun(Mandate.Monthly rent, Collected collected, Access payer) {

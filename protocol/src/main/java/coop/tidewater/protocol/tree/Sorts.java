@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.tree;
 
 import coop.tidewater.protocol.access.Office;
+import coop.tidewater.protocol.access.RentStop;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
@@ -109,6 +110,13 @@ public final class Sorts {
     /** The same in the landlord's tree, by tenant and name. */
     public static final Sort<ClaimKey, Long> CLAIMED_THROUGH = ofMonths(37);
 
+    /** By tenant and name, the mandates to it that a pending motion will end or hold. */
+    public static final Sort<ClaimKey, RentStop> RENT_STOPS = new Sort<>(
+            50,
+            Owner.Kind.ACCOUNT,
+            new Format<>(ClaimKey::decode, ClaimKey::encode),
+            new Format<>(RentStop::decode, RentStop::encode));
+
     /** By account. Moderators and admins are among them. */
     public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
     /** By account, with the admins. */
@@ -175,6 +183,7 @@ public final class Sorts {
             DOUBTFUL_REFUNDS,
             OWED_THROUGH,
             CLAIMED_THROUGH,
+            RENT_STOPS,
             WARDS,
             RUNS,
             REQUESTS_SUMMARY,
@@ -205,7 +214,10 @@ public final class Sorts {
 
     /** Whether its values are stored in {@link RunningTime}. */
     public static boolean hasDeadlines(Sort<?, ?> sort) {
-        return sort.tag() == POLLS.tag() || sort.tag() == BYLAWS.tag() || sort.tag() == CONSTITUTION.tag();
+        return sort.tag() == POLLS.tag()
+                || sort.tag() == BYLAWS.tag()
+                || sort.tag() == CONSTITUTION.tag()
+                || sort.tag() == RENT_STOPS.tag();
     }
 
     public static Sort<?, ?> withTag(int tag) {

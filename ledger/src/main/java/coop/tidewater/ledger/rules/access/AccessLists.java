@@ -5,8 +5,11 @@ import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Office;
+import coop.tidewater.protocol.access.RentStop;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +37,30 @@ public record AccessLists(Trees trees, ClaimBook claims) {
                                 number,
                                 Optional.of(claims.tenancies(number, changed, landlord))
                                         .filter(rents -> !rents.isEmpty())));
+        updateStops(number, before, after);
+    }
+
+    /** Tells the landlords what the pending motion will do to their rents. It gives the number of entries that have changed. */
+    public int updateStops(long tenant, Access before, Access after) {
+        Map<ClaimKey, RentStop> earlier = stopsIn(before);
+        Map<ClaimKey, RentStop> stops = stopsIn(after);
+        List<ClaimKey> changed = Stream.concat(earlier.keySet().stream(), stops.keySet().stream())
+                .distinct()
+                .filter(key -> !Objects.equals(earlier.get(key), stops.get(key)))
+                .sorted()
+                .toList();
+        changed.forEach(key -> trees.of(Sorts.RENT_STOPS, key.party())
+                .set(key.withParty(tenant), Optional.ofNullable(stops.get(key))));
+        return changed.size();
+    }
+
+    private Map<ClaimKey, RentStop> stopsIn(Access access) {
+        var stops = new HashMap<ClaimKey, RentStop>();
+        access.monthlies()
+                .filter(rent -> trees.hasAccount(rent.recipient()))
+                .forEach(rent -> RentStop.of(rent, access)
+                        .ifPresent(stop -> stops.put(ClaimKey.of(rent.recipient(), rent.name(), 0), stop)));
+        return stops;
     }
 
     private static Map<Long, List<Mandate.Monthly>> rentsIn(Access access) {

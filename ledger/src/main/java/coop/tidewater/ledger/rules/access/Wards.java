@@ -27,6 +27,7 @@ public final class Wards {
     private final Records.Array<Account> accounts;
     private final Meter meter;
     private final Electorate electorate;
+    private final AccessLists lists;
     private int read;
 
     /**
@@ -36,7 +37,8 @@ public final class Wards {
      */
     private record Share(Optional<PublicKey> key) {}
 
-    public Wards(Records records, Meter meter, Electorate electorate) {
+    public Wards(Records records, Meter meter, Electorate electorate, AccessLists lists) {
+        this.lists = lists;
         this.accounts = records.accounts();
         this.meter = meter;
         this.electorate = electorate;
@@ -48,7 +50,7 @@ public final class Wards {
         return countOf(signer) + (ward == signer ? 0 : countOf(ward));
     }
 
-    /** So far in this block. A list counts each time that it is gone through. */
+    /** So far in this block. A list counts each time that it is gone through, and so does each landlord who is told of a delay. */
     public int read() {
         return read;
     }
@@ -158,6 +160,7 @@ public final class Wards {
         Access before = accessOf(ward);
         Access changed = change.apply(before);
         accounts.change(ward, account -> account.withAccess(changed));
+        read += lists.updateStops(ward, before, changed);
         if (changed.votes().size() < before.votes().size()) {
             meter.hold(ward, Prices.of(changed) - Prices.of(before));
         }

@@ -50,6 +50,10 @@ public final class DebtsOfVersion3 {
         if (account.extended().filter(access -> access.mandates().size() > 1).isPresent()) {
             convertRents(number, account.extended().get());
         }
+        if (account.hasDelay()) {
+            Access access = accounts.get(number).orElseThrow().extended().orElseThrow();
+            new AccessLists(trees, claims).updateStops(number, Access.of(account.key()), access);
+        }
         if (hasForgottenRefunds && account.isCreditor()) {
             Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
                     .flatMap(sort -> all(trees.of(sort, number)).stream())
