@@ -28,7 +28,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -104,7 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
         Cores cores = nodeCores == null ? Cores.shared(processes) : Cores.pinned(processes, nodeCores);
         var crowding = new Crowding(processes, Runtime.getRuntime().availableProcessors());
         Map<String, Object> options = new LinkedHashMap<>();
-        List<ShareRecord> records;
+        ShareRecord record;
         try (LocalNetwork network = new LocalNetwork(plan, processes, wide, parentFolder)) {
             output.progress("founding %,d members, %,d spaces and %s GB of posts"
                     .formatted(
@@ -121,7 +120,7 @@ public final class BenchCommand implements Callable<Integer> {
                 output.progress("starting " + plan.nodes() + " nodes");
                 network.start();
                 cores.confineRunner();
-                records = run(plan, network, genesis, crowding.countdown());
+                record = run(plan, network, genesis, crowding.countdown());
             } finally {
                 tellOfLogs(network);
             }
@@ -143,30 +142,27 @@ public final class BenchCommand implements Callable<Integer> {
                     Math.max(cores.pinnable().size(), Runtime.getRuntime().availableProcessors()));
             options.put("proxy_tick_p99_ms", network.proxyTickP99Millis());
         }
-        return output.report(plan, options, records);
+        return output.report(plan, options, List.of(record));
     }
 
-    private List<ShareRecord> run(BenchPlan plan, LocalNetwork network, Genesis genesis, Duration countdown)
+    private ShareRecord run(BenchPlan plan, LocalNetwork network, Genesis genesis, Duration countdown)
             throws IOException, InterruptedException, ExecutionException {
-        Function<Share, ClientMachine> connect = share -> new ClientMachine(
-                plan,
-                share,
-                share.count(),
-                client.kind(),
-                genesis.hash(),
-                network.endpoints(),
-                wide,
-                share.index() == 0 ? findings : new Findings(),
-                line -> output.progress(share.equals(Share.WHOLE) ? line : "share " + share.index() + ": " + line));
-        try (var clients = ClientMachines.of(plan.workload(), plan.nodes(), connect);
+        try (var clients = new ClientMachine(
+                        plan,
+                        Share.WHOLE,
+                        client.kind(),
+                        genesis.hash(),
+                        network.endpoints(),
+                        wide,
+                        findings,
+                        output::progress);
                 var saboteur = new Saboteur(plan, genesis, network, output::progress)) {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
             BooleanSupplier givesUp = () ->
                     Instant.now().isAfter(deadline) || !findings.violations().isEmpty();
-            for (List<Integer> unready : clients.each((machine, _) -> machine.awaitNodes(givesUp))) {
-                if (!unready.isEmpty()) {
-                    throw new IllegalStateException("nodes " + unready + " did not start to serve");
-                }
+            List<Integer> unready = clients.awaitNodes(givesUp);
+            if (!unready.isEmpty()) {
+                throw new IllegalStateException("nodes " + unready + " did not start to serve");
             }
             List<Endpoint> nodes =
                     network.endpoints().stream().map(NodeAccess::forClients).toList();
@@ -186,21 +182,21 @@ public final class BenchCommand implements Callable<Integer> {
                     .map(archives -> archives.watch(genesis.hash(), nodes, clock))
                     .orElse(null)) {
                 output.progress("running for %.0f s".formatted(plan.workload().seconds()));
-                List<Performance> performances = clients.each((machine, _) -> machine.drive(clock));
-                sentBeside.get().forEach(clients.all().getFirst()::alsoAllow);
+                Performance performance = clients.drive(clock);
+                sentBeside.get().forEach(clients::alsoAllow);
                 Saboteur.Deeds deeds = faults.get();
-                deeds.operatorsReceipts().forEach(clients.all().getFirst()::alsoHold);
+                deeds.operatorsReceipts().forEach(clients::alsoHold);
                 if (watch != null) {
                     output.progress("waiting for the archives");
                     int laggards = watch.finish(findings).size();
-                    performances.getFirst().tally().counts().put(Tally.ARCHIVES_BEHIND, (long) laggards);
+                    performance.tally().counts().put(Tally.ARCHIVES_BEHIND, (long) laggards);
                 }
                 network.archives().ifPresent(archives -> {
-                    archives.stopFollowing().forEach(clients.all().getFirst()::alsoExpect);
+                    archives.stopFollowing().forEach(clients::alsoExpect);
                     output.progress("the archives hold " + archives.held());
                 });
                 List<Outage> outages = timeline.outages(deeds.lateSeconds() + SETTLING_SECONDS, 0);
-                return clients.each((machine, share) -> machine.check(performances.get(share), outages, Instant.MAX));
+                return clients.check(performance, outages, Instant.MAX);
             } finally {
                 faults.cancel(true);
             }

@@ -30,11 +30,11 @@ import coop.tidewater.lab.device.DeviceRequest;
 import coop.tidewater.lab.device.Devices;
 import coop.tidewater.lab.load.ClientConnections;
 import coop.tidewater.lab.load.Driver;
+import coop.tidewater.lab.load.Lanes;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.load.SocketLimit;
 import coop.tidewater.lab.report.ShareRecord;
 import coop.tidewater.node.config.Address;
-import coop.tidewater.node.runtime.Niceness;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Hash;
@@ -50,17 +50,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One share of a run, from connecting to the nodes to its {@link ShareRecord}. It uses nothing but their public API. */
 final class ClientMachine implements AutoCloseable {
     /** How long a request waits for others to the same node, beyond the driver's turn. */
     static final Duration LINGER = Duration.ofMillis(1);
 
-    private static final int MAX_TRANSPORT_THREADS = 8;
+    private static final int MAX_TRANSPORT_THREADS = 12;
     /** Of those that are free at the start. The rest are for the proxy and the shared connections. */
     private static final double SOCKETS_FOR_DEVICES = 0.85;
 
@@ -72,9 +75,12 @@ final class ClientMachine implements AutoCloseable {
     private final List<NodeAccess> endpoints;
     private final Findings findings;
     private final Consumer<String> progress;
+    /** The first lane's, which also takes what others have sent. */
     private final ClientHistory history;
+
     private final Transport transport;
     private final Verifier verifier;
+    private final List<ClientConnections> connectionSets;
     private final ClientConnections connections;
     private final Optional<Devices> devices;
     private final Stage stage;
@@ -86,7 +92,6 @@ final class ClientMachine implements AutoCloseable {
     ClientMachine(
             BenchPlan plan,
             Share share,
-            int sharesInProcess,
             ClientKind client,
             Hash network,
             List<NodeAccess> endpoints,
@@ -97,24 +102,27 @@ final class ClientMachine implements AutoCloseable {
         this.endpoints = endpoints;
         this.findings = findings;
         this.progress = progress;
-        history = new ClientHistory(findings);
-        transport = new Transport(
-                Math.min(MAX_TRANSPORT_THREADS, Runtime.getRuntime().availableProcessors()), LINGER, Integer.MAX_VALUE);
+        int cores = Runtime.getRuntime().availableProcessors();
+        Lanes lanes = Lanes.of(plan.workload(), plan.nodes(), share, client, cores);
+        transport = new Transport(Math.min(MAX_TRANSPORT_THREADS, cores), LINGER, Integer.MAX_VALUE);
         verifier = new Verifier(network);
-        connections = new ClientConnections(
-                transport,
-                verifier,
-                new ReadingKeys().addTrusted(plan.gatewayKey()),
-                client,
-                endpoints.stream().map(NodeAccess::forClients).toList(),
-                node -> endpoints.get(node).direct().isEmpty(),
-                addsTrips);
+        connectionSets = Stream.generate(() -> new ClientConnections(
+                        transport,
+                        verifier,
+                        new ReadingKeys().addTrusted(plan.gatewayKey()),
+                        client,
+                        endpoints.stream().map(NodeAccess::forClients).toList(),
+                        node -> endpoints.get(node).direct().isEmpty(),
+                        addsTrips))
+                .limit(lanes.connectionSets())
+                .toList();
+        connections = connectionSets.getFirst();
         double shareOfSockets = plan.workload().abusers().isEmpty() ? SOCKETS_FOR_DEVICES : SOCKETS_FOR_DEVICES / 2;
         devices = plan.workload().hasDevices()
                 ? Optional.of(new Devices(
                         verifier,
                         Optional.of(plan.cast()).filter(_ -> plan.isPrivate()).map(cast -> cast::key),
-                        SocketLimit.share(shareOfSockets / sharesInProcess)))
+                        SocketLimit.share(shareOfSockets)))
                 : Optional.empty();
         stage = new Stage(
                 plan.cast(),
@@ -123,8 +131,8 @@ final class ClientMachine implements AutoCloseable {
                 network,
                 ActionSigner.of(plan.cast(), network),
                 Variation.of(client));
-        driver = new Driver(
-                stage, connections, devices, history, Runtime.getRuntime().maxMemory() / 2 / sharesInProcess);
+        driver = new Driver(stage, lanes, connectionSets, devices, findings);
+        history = driver.histories().getFirst();
         watch = new NodeWatch(plan, new NodeCheck(findings));
     }
 
@@ -141,29 +149,30 @@ final class ClientMachine implements AutoCloseable {
                     .mapToObj(asked::get)
                     .toList();
         } while (!waiting.isEmpty() && !givesUp.getAsBoolean());
+        return waiting;
+    }
+
+    /** For nodes that another process has founded. */
+    void requireSamePlan() {
         if (verifier.genesis()
                 .filter(genesis -> !genesis.name().equals(plan.networkName()))
                 .isPresent()) {
             throw new IllegalStateException("the nodes were founded for another workload, scaling or number of nodes");
         }
-        return waiting;
     }
 
-    Performance drive(RunClock clock) throws InterruptedException {
+    Performance drive(RunClock clock) throws InterruptedException, ExecutionException {
         for (int node = 0; node < plan.nodes(); node++) {
             if (ownApi(node).isPresent()) {
                 watch.begin(node, ownApi(node).get(), clock);
             }
         }
         try (var abusers = new Abusers(plan.cast(), stage.network(), this::victim, clock)) {
-            Performance performance;
-            // A loop that queues behind the nodes' threads would send late and in bursts, as no crowd does.
-            try (var _ = Niceness.goAhead()) {
-                performance = driver.run(plan.faults(), clock, watch::sampleNow, progress);
-            }
+            Performance performance = driver.run(plan.faults(), clock, watch::sampleNow, progress);
             harms = abusers.await();
-            connectionsOpened = connections.opened()
-                    + devices.map(Devices::connectionsOpened).orElse(0L);
+            connectionsOpened =
+                    connectionSets.stream().mapToLong(ClientConnections::opened).sum()
+                            + devices.map(Devices::connectionsOpened).orElse(0L);
             performance.comebacks().forEach(watch::requireServed);
             return performance;
         }
@@ -205,14 +214,19 @@ final class ClientMachine implements AutoCloseable {
             ofOneAbuser.forEach(harm -> Arrays.stream(harm.actionIds()).forEach(history::sentByAbuser));
         }
         firstEntries.add(history.size());
-        progress.accept("checking %,d actions against the final order".formatted(history.size()));
+        progress.accept("checking %,d actions against the final order"
+                .formatted(driver.histories().stream()
+                        .mapToInt(ClientHistory::size)
+                        .sum()));
         devices.ifPresent(Devices::close);
-        OrderCheck check = new OrderCheck(history, findings);
-        ShareRecord.Order order = checkOrder(check, outages, performance.tally(), laggardsDeadline);
+        List<OrderCheck> checks = driver.histories().parallelStream()
+                .map(each -> new OrderCheck(each, findings))
+                .toList();
+        ShareRecord.Order order = checkOrder(checks, outages, performance.tally(), laggardsDeadline);
         watch.finish();
         List<Map<String, Long>> abuses = IntStream.range(0, harms.size())
-                .mapToObj(abuser ->
-                        achieved(harms.get(abuser), check, firstEntries.get(abuser), firstEntries.get(abuser + 1)))
+                .mapToObj(abuser -> achieved(
+                        harms.get(abuser), checks.getFirst(), firstEntries.get(abuser), firstEntries.get(abuser + 1)))
                 .toList();
         return record(performance, abuses, order, findings.unchecked());
     }
@@ -274,7 +288,8 @@ final class ClientMachine implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> isReady(int node) {
-        return connections.allTo(node).stream()
+        return connectionSets.stream()
+                .flatMap(set -> set.allTo(node).stream())
                 .map(connection -> connection
                         .read(new Query.OfAccount(0), 0)
                         .handle((reading, _) ->
@@ -295,10 +310,15 @@ final class ClientMachine implements AutoCloseable {
         return asked.response().handle((response, _) -> response != null);
     }
 
-    private ShareRecord.Order checkOrder(OrderCheck check, List<Outage> outages, Tally tally, Instant laggardsDeadline)
+    private long highest(ToLongFunction<ClientHistory> seen) {
+        return driver.histories().stream().mapToLong(seen).max().orElseThrow();
+    }
+
+    private ShareRecord.Order checkOrder(
+            List<OrderCheck> checks, List<Outage> outages, Tally tally, Instant laggardsDeadline)
             throws InterruptedException {
         NodeAudit audit = new NodeAudit(stage, connections, findings);
-        long finalPosition = Math.max(history.highestPosition(), audit.highestPosition());
+        long finalPosition = Math.max(highest(ClientHistory::highestPosition), audit.highestPosition());
         List<Integer> current = audit.awaitNodesAt(finalPosition, laggardsDeadline);
         Optional<Genesis> genesis = verifier.genesis();
         if (current.isEmpty() || genesis.isEmpty()) {
@@ -317,15 +337,14 @@ final class ClientMachine implements AutoCloseable {
         progress.accept("reading every balance");
         long readPosition = audit.readBalances(current, finalPosition, balances);
         progress.accept("reading the order");
-        var chain = new ChainCheck(
-                stage.network(), genesis.get().header(), List.of(check), Optional.of(balances), findings);
+        var chain = new ChainCheck(stage.network(), genesis.get().header(), checks, Optional.of(balances), findings);
         var books = new BooksCheck(
                 plan.cast().accounts(),
                 plan.cast()::startingCredits,
                 plan.workload().seed(),
                 findings);
         FinalOrder order = new FinalOrder(stage, connections, current, chain, books, findings);
-        order.followTo(readPosition, history.highestHeight());
+        order.followTo(readPosition, highest(ClientHistory::highestHeight));
         chain.finish(outages);
         // Every share has followed the whole order, so one of them can ask for all.
         if (stage.share().index() == 0) {
@@ -345,6 +364,10 @@ final class ClientMachine implements AutoCloseable {
                                     findings,
                                     progress));
         }
-        return new ShareRecord.Order(chain.tip().position(), chain.derived(), check.recognised(), order.landmarks());
+        return new ShareRecord.Order(
+                chain.tip().position(),
+                chain.derived(),
+                checks.stream().mapToLong(OrderCheck::recognised).sum(),
+                order.landmarks());
     }
 }

@@ -101,16 +101,9 @@ final class FleetDriveCommand implements Callable<Integer> {
         }
         Consumer<String> say = System.err::println;
         try (var clients = new ClientMachine(
-                plan,
-                share,
-                1,
-                client.kind(),
-                askForNetwork(endpoints, clock),
-                endpoints,
-                false,
-                new Findings(),
-                say)) {
+                plan, share, client.kind(), askForNetwork(endpoints, clock), endpoints, false, new Findings(), say)) {
             List<Integer> unready = clients.awaitNodes(() -> clock.seconds() > -COUNTDOWN_SECONDS);
+            clients.requireSamePlan();
             System.err.printf(
                     "ready %.1f s before the start; nodes that do not serve: %s%n", -clock.seconds(), unready);
             Performance performance;

@@ -42,8 +42,7 @@ public final class Clients {
             for (int coop = batches.get(batch).firstCoop();
                     coop <= batches.get(batch).lastCoop();
                     coop++) {
-                if (stage.share()
-                        .owns(stage.cast().homeOf(stage.cast().population().treasuryOf(coop)))) {
+                if (stage.plays(stage.cast().population().treasuryOf(coop))) {
                     PayRun run = batches.get(batch).bulk()
                             ? new BulkPayments(stage, timers, recorder, errands, batch, coop)
                             : new SinglePayments(stage, timers, recorder, errands, batch, coop);

@@ -36,7 +36,7 @@ final class Crowd {
         this.tally = tally;
         Workload workload = stage.workload();
         random = stage.ownRandom("follow-ups");
-        receipted = new Reservoir<>(REPLAYABLE_ACTIONS, random);
+        receipted = new Reservoir<>(REPLAYABLE_ACTIONS / stage.slice().count(), random);
         phaseEndSeconds = IntStream.rangeClosed(1, workload.phases().size())
                 .mapToDouble(workload::startSeconds)
                 .toArray();

@@ -11,7 +11,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Role;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -25,7 +25,7 @@ public final class DueRequests {
     private final Share share;
     private final Variation variation;
     private final long oldPosts;
-    private final Consumer<Supplier<Cue>> out;
+    private final ObjIntConsumer<Supplier<Cue>> out;
     private final RandomGenerator random;
     private final int[] nextNumber;
     private int phase;
@@ -35,8 +35,11 @@ public final class DueRequests {
     private int doubleSpends;
     private int roleRaces;
 
-    /** @param oldPosts how many the ledger was founded with */
-    public DueRequests(Stage stage, long oldPosts, Consumer<Supplier<Cue>> out) {
+    /**
+     * @param oldPosts how many the ledger was founded with
+     * @param out is given each cue, and the account whose client performs it
+     */
+    public DueRequests(Stage stage, long oldPosts, ObjIntConsumer<Supplier<Cue>> out) {
         this.cast = stage.cast();
         this.signer = stage.signer();
         this.share = stage.share();
@@ -150,7 +153,7 @@ public final class DueRequests {
 
     private void emit(int owner, Supplier<Cue> cue) {
         if (share.owns(cast.homeOf(owner))) {
-            out.accept(cue);
+            out.accept(cue, owner);
         }
     }
 

@@ -6,10 +6,12 @@ import coop.tidewater.client.failover.Spill;
 import coop.tidewater.lab.wan.Sites;
 import coop.tidewater.lab.workload.Shuffles;
 import coop.tidewater.lab.workload.Traffic.Retry;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Starts each {@link Errand} as the run's kind of client would, and bounds how many are open, and their calls. */
 final class Errands {
@@ -17,8 +19,8 @@ final class Errands {
     private final Timers timers;
     private final Tally tally;
     private final RandomGenerator random;
-    /** What each account's own device has learnt. */
-    private final Map<Long, FailoverPolicy> policies = new HashMap<>();
+    /** What each account's own device has learnt, by its number. A map of millions would stall this thread as it grew. */
+    private @Nullable FailoverPolicy[] policies = new FailoverPolicy[0];
 
     /** A co-op's shared connections are those of one gateway, which runs the library. By their usual node. */
     private final Map<Integer, Spill> gateways = new HashMap<>();
@@ -113,7 +115,16 @@ final class Errands {
     }
 
     private FailoverPolicy policyOf(long account) {
-        return policies.computeIfAbsent(account, this::newPolicy);
+        int place = Math.toIntExact(account);
+        if (place >= policies.length) {
+            policies = Arrays.copyOf(policies, Math.max(place + 1, stage.cast().accounts()));
+        }
+        FailoverPolicy policy = policies[place];
+        if (policy == null) {
+            policy = newPolicy(account);
+            policies[place] = policy;
+        }
+        return policy;
     }
 
     /** A device is taken to have measured a few drawn nodes on an earlier visit, as the library does. */

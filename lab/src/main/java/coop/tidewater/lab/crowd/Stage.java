@@ -7,8 +7,31 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** What one share of the load is played on. */
-public record Stage(Cast cast, NodeHealth health, Share share, Hash network, ActionSigner signer, Variation variation) {
+/**
+ * What one share of the load is played on.
+ *
+ * @param slice of the share's accounts, by their own numbers, where one thread could not play them all
+ */
+public record Stage(
+        Cast cast,
+        NodeHealth health,
+        Share share,
+        Share slice,
+        Hash network,
+        ActionSigner signer,
+        Variation variation) {
+    public Stage(Cast cast, NodeHealth health, Share share, Hash network, ActionSigner signer, Variation variation) {
+        this(cast, health, share, Share.WHOLE, network, signer, variation);
+    }
+
+    public Stage narrowedTo(Share narrower, Share itsSlice) {
+        return new Stage(cast, health, narrower, itsSlice, network, signer, variation);
+    }
+
+    public boolean plays(int account) {
+        return share.owns(cast.homeOf(account)) && slice.owns(account);
+    }
+
     public int nodes() {
         return cast.population().nodes();
     }
@@ -40,6 +63,6 @@ public record Stage(Cast cast, NodeHealth health, Share share, Hash network, Act
     }
 
     RandomGenerator ownRandom(String purpose) {
-        return random(purpose + " of share " + share.index());
+        return random(purpose + " of share " + share.index() + (slice.index() == 0 ? "" : ", slice " + slice.index()));
     }
 }

@@ -39,6 +39,14 @@ public record Tally(
 
     public static final String RETRIES_WITHHELD = "retries that the runner had no room for";
     public static final String FULL_SECONDS = "seconds in which a client machine's processor was full";
+    public static final String BUSY_THREAD_SECONDS = "seconds in which a thread of the runner had no rest";
+
+    /** Every socket that the runner may have was awaiting an answer, or the system had no port or descriptor left. */
+    public static final String NO_SOCKET = "devices' requests that found no socket";
+
+    /** Each is a handshake that the workload does not ask for. */
+    public static final String REOPENED = "connections opened again, since the runner had no socket to keep them";
+
     public static final String RETRIES = "retries";
     public static final String RETRIES_LATE = "retries over a second late";
 

@@ -68,7 +68,11 @@ public final class Waits {
 
     /** The wait that {@code percent} of all were within: infinite if that takes in one that was given up, 0 if there are none. */
     public double millisAt(int percent) {
-        long rank = Math.ceilDiv(offered() * percent, 100);
+        return millisAtPerMille(10 * percent);
+    }
+
+    public double millisAtPerMille(int perMille) {
+        long rank = Math.ceilDiv(offered() * perMille, 1000);
         if (rank > micros.getTotalCount()) {
             return Double.POSITIVE_INFINITY;
         }

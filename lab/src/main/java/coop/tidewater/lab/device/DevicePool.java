@@ -11,6 +11,7 @@ import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.SigningKey;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -32,6 +34,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of the devices on one thread. HTTP/1.1 carries one request at a time, so a device whose connections to a node
@@ -62,6 +65,11 @@ final class DevicePool {
 
     private int sockets;
 
+    /** Those that were closed to make room, and when they would have been closed anyway, by {@link System#nanoTime}. */
+    private final SequencedMap<Destination, Long> closedEarly = new LinkedHashMap<>();
+
+    private final LongAdder reopened = new LongAdder();
+
     DevicePool(
             EventLoop loop, SslContext tls, Verifier verifier, Optional<IntFunction<SigningKey>> keys, int maxSockets) {
         this.keys = keys;
@@ -80,11 +88,18 @@ final class DevicePool {
         return unsent.sum();
     }
 
+    long reopened() {
+        return reopened.sum();
+    }
+
     /** From any thread. */
     void send(DeviceRequest request) {
         loop.execute(() -> {
             Deque<DeviceConnection> idle = idleByDestination.get(destinationOf(request));
             if (idle == null) {
+                if (closedEarly.remove(destinationOf(request)) != null) {
+                    reopened.increment();
+                }
                 reconnect(request);
             } else {
                 DeviceConnection kept = idle.getLast();
@@ -125,6 +140,9 @@ final class DevicePool {
             return;
         }
         if (sockets >= maxSockets) {
+            var oldest = longestIdleFirst.firstEntry();
+            double leftSeconds = KeptConnections.KEPT_SECONDS - oldest.getKey().idleSeconds();
+            closedEarly.putLast(oldest.getValue(), System.nanoTime() + (long) (leftSeconds * 1e9));
             closeLongestIdle();
         }
         var connection = new DeviceConnection(this, verifier);
@@ -155,6 +173,10 @@ final class DevicePool {
                 connection.send(request);
             } else {
                 sockets--;
+                // The system had no descriptor for it, or no port.
+                if (dialled.cause() instanceof ChannelException || dialled.cause() instanceof BindException) {
+                    unsent.increment();
+                }
                 after(
                         request,
                         0.5,
@@ -183,6 +205,9 @@ final class DevicePool {
     }
 
     private void closeUnused() {
+        while (!closedEarly.isEmpty() && closedEarly.firstEntry().getValue() < System.nanoTime()) {
+            closedEarly.pollFirstEntry();
+        }
         while (!passes.isEmpty()
                 && (expiryMillis() - passes.firstEntry().getValue().expiryMillis()) / 1e3
                         > KeptConnections.KEPT_SECONDS) {
@@ -213,9 +238,9 @@ final class DevicePool {
     }
 
     /** A node on another machine can be reached only from this machine's address. */
-    private static InetSocketAddress addressOf(DeviceRequest request) {
+    private static @Nullable InetSocketAddress addressOf(DeviceRequest request) {
         if (!request.node().getAddress().isLoopbackAddress()) {
-            return new InetSocketAddress(0);
+            return null; // A port that is bound before connecting could serve no other node meanwhile.
         }
         return new InetSocketAddress(
                 InetAddress.ofLiteral(NetUtil.intToIpAddress(FIRST_ADDRESS + request.member() % ADDRESSES)), 0);

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.device;
 
 import coop.tidewater.client.Verifier;
+import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.protocol.crypto.SigningKey;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -8,6 +9,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -46,9 +48,13 @@ public final class Devices implements AutoCloseable {
         return pools.stream().mapToLong(DevicePool::opened).sum();
     }
 
-    /** Requests that failed because every socket was awaiting an answer. If there are any, the runner has made the waits worse. */
-    public long requestsUnsent() {
-        return pools.stream().mapToLong(DevicePool::unsent).sum();
+    /** Where the runner had too few sockets, and so made the waits worse. */
+    public Map<String, Long> counts() {
+        return Map.of(
+                Tally.NO_SOCKET,
+                pools.stream().mapToLong(DevicePool::unsent).sum(),
+                Tally.REOPENED,
+                pools.stream().mapToLong(DevicePool::reopened).sum());
     }
 
     @Override

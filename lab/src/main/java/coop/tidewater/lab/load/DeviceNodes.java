@@ -112,15 +112,9 @@ final class DeviceNodes implements NodeApi {
         return shared.isPlayed(node);
     }
 
-    /** How many of the devices' requests went over sockets, how many were only modelled, and how many the runner could not send. */
+    /** How many of the devices' requests went over sockets, and how many were only modelled. */
     Map<String, Long> counts() {
-        return Map.of(
-                "devices' requests to real nodes",
-                sent,
-                "devices' requests to played nodes",
-                sentToPlayed,
-                "devices' requests that found no socket",
-                devices.requestsUnsent());
+        return Map.of("devices' requests to real nodes", sent, "devices' requests to played nodes", sentToPlayed);
     }
 
     private CompletableFuture<Response> send(

@@ -1,146 +1,113 @@
 package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.check.ClientHistory;
-import coop.tidewater.lab.crowd.Clients;
-import coop.tidewater.lab.crowd.NodeApi;
+import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.crowd.Performance;
-import coop.tidewater.lab.crowd.Probe;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.crowd.Tally;
-import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.device.Devices;
-import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan;
-import coop.tidewater.lab.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Plays one share of a workload against running nodes, open loop, and then drains. Make it well before the start: it signs ahead. */
 public final class Driver implements AutoCloseable {
     /** Requests that fall due for one node within a turn may share a message. */
     public static final Duration TURN = Duration.ofMillis(1);
 
-    /** How long a node has to serve again after the last fault has ended. Only a node that is stuck should need it. */
-    private static final double COMEBACK_PATIENCE_SECONDS = 300;
-
-    private static final double PROGRESS_PERIOD_SECONDS = 10;
-    private static final int MAX_SIGNERS = 4;
+    private static final int MAX_SIGNERS = 8;
 
     /** With its action, its timer and the calls that it may have open. A full heap had 1,800 for each. */
     private static final int OPEN_REQUEST_BYTES = 2_000;
 
-    private record FaultProbe(int fault, Probe probe) {
-        Performance.Comeback comeback() {
-            return new Performance.Comeback(fault, probe.node(), probe.servedSeconds());
-        }
-    }
-
     private final Stage stage;
-    private final ClientHistory history;
-    private final ClientConnections connections;
+    private final Lanes lanes;
+    private final List<ClientConnections> connections;
     private final Optional<Devices> devices;
+    private final List<ClientHistory> histories;
     private final ExecutorService signers = Executors.newFixedThreadPool(
             Math.min(MAX_SIGNERS, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("signer-", 0).daemon().factory());
     private final Prompter prompter;
-    private final int mostOpen;
 
-    /** @param memoryBytes for the requests that are open */
+    /** @param connections as many sets as the lanes need */
     public Driver(
             Stage stage,
-            ClientConnections connections,
+            Lanes lanes,
+            List<ClientConnections> connections,
             Optional<Devices> devices,
-            ClientHistory history,
-            long memoryBytes) {
-        this.mostOpen = (int) Math.min(Integer.MAX_VALUE, memoryBytes / OPEN_REQUEST_BYTES);
-        this.devices = devices;
+            Findings findings) {
         this.stage = stage;
-        this.history = history;
+        this.lanes = lanes;
         this.connections = connections;
-        prompter = new Prompter(stage, signers);
+        this.devices = devices;
+        histories = Stream.generate(() -> new ClientHistory(findings))
+                .limit(lanes.count())
+                .toList();
+        prompter = new Prompter(stage, lanes, signers);
+    }
+
+    /** Each lane's. They may be used once the run is over. */
+    public List<ClientHistory> histories() {
+        return histories;
     }
 
     public void awaitHeadStart() throws InterruptedException {
         prompter.awaitHeadStart();
     }
 
-    /** @param onServed told of each node as it serves again after a fault */
+    /** @param onServed told of each node as it serves again after a fault, on any thread */
     public Performance run(FaultPlan faults, RunClock clock, IntConsumer onServed, Consumer<String> progress)
-            throws InterruptedException {
-        Workload workload = stage.workload();
-        Loop loop = new Loop(clock, signers);
-        var shared = new SocketNodes(connections, loop);
-        Optional<DeviceNodes> withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
-        NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
-        Clients clients = new Clients(stage, loop, nodes, history, mostOpen);
-        List<FaultProbe> probes = probes(faults, clients, onServed);
-        reportProgress(loop, clients.tally(), PROGRESS_PERIOD_SECONDS, progress);
-
-        double loadEnd = workload.seconds();
-        double drainEnd = loadEnd + workload.longestGiveUpSeconds();
-        double faultsEnd =
-                workload.faults().stream().mapToDouble(Fault::endSeconds).max().orElse(0);
-        boolean isOver = false;
-        while (!isOver) {
-            double now = clock.seconds();
-            boolean isPrompted = prompter.prompt(now, clients::perform);
-            if (loop.turn() && isPrompted) {
-                boolean isDrained = now > drainEnd || clients.areDone();
-                boolean areAllBack = now > faultsEnd + COMEBACK_PATIENCE_SECONDS
-                        || probes.stream().allMatch(each -> each.probe().isOver());
-                isOver = prompter.isFinished() && now > Math.max(loadEnd, faultsEnd) && isDrained && areAllBack;
-                LockSupport.parkNanos(TURN.toNanos());
+            throws InterruptedException, ExecutionException {
+        // Open requests get half of the heap.
+        int mostOpen = (int) (Runtime.getRuntime().maxMemory() / 2 / OPEN_REQUEST_BYTES / lanes.count());
+        var lines = new Progress(lanes.count(), progress);
+        var running = new CountDownLatch(lanes.count());
+        ExecutorService threads = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().name("lane-", 0).daemon().factory());
+        try (var watch = new ThreadWatch(clock)) {
+            var ended = new ExecutorCompletionService<Performance>(threads);
+            IntStream.range(0, lanes.count()).forEach(index -> {
+                var _ = ended.submit(() -> {
+                    var lane = new Lane(
+                            lanes.stageOf(index, stage),
+                            prompter.scriptOf(index),
+                            new SocketNodes(connections.get(lanes.connectionSetOf(index)), new Loop(clock, signers)),
+                            devices,
+                            histories.get(index),
+                            mostOpen);
+                    lane.probeAfter(faults, onServed);
+                    return lane.run(lines, running);
+                });
+            });
+            var parts = new ArrayList<Performance>();
+            while (parts.size() < lanes.count()) {
+                parts.add(ended.take().get());
             }
-            if (Thread.interrupted()) {
-                throw new InterruptedException("the run was interrupted");
-            }
+            Performance whole = Performance.sum(parts);
+            devices.ifPresent(used -> whole.tally().counts().putAll(used.counts()));
+            whole.tally().counts().put(Tally.BUSY_THREAD_SECONDS, watch.busySeconds());
+            progress.accept(watch.describe());
+            return whole;
+        } finally {
+            threads.shutdownNow();
         }
-        withDevices.ifPresent(used -> clients.tally().counts().putAll(used.counts()));
-        return new Performance(
-                clients.tally(),
-                clients.payouts(),
-                probes.stream().map(FaultProbe::comeback).toList(),
-                clock.seconds());
     }
 
     @Override
     public void close() {
         prompter.close();
         signers.shutdownNow();
-    }
-
-    private List<FaultProbe> probes(FaultPlan faults, Clients clients, IntConsumer onServed) {
-        List<FaultProbe> probes = new ArrayList<>();
-        for (int fault = 0; fault < faults.strikes().size(); fault++) {
-            FaultPlan.Strike strike = faults.strikes().get(fault);
-            for (int node : strike.nodes()) {
-                if (stage.share().owns(node) && faults.isHonest(node)) {
-                    probes.add(new FaultProbe(
-                            fault, clients.probe(node, strike.fault().endSeconds(), () -> onServed.accept(node))));
-                }
-            }
-        }
-        return probes;
-    }
-
-    private void reportProgress(Loop loop, Tally tally, double seconds, Consumer<String> progress) {
-        loop.at(seconds, () -> {
-            Waits waits = Waits.sum(tally.byPhase());
-            progress.accept("%.0f s: %,d receipted, %,d given up, %,d retries; p99 so far %.0f ms"
-                    .formatted(
-                            seconds,
-                            waits.receipted(),
-                            waits.givenUp(),
-                            tally.counts().getOrDefault(Tally.RETRIES, 0L),
-                            waits.millisAt(99)));
-            reportProgress(loop, tally, seconds + PROGRESS_PERIOD_SECONDS, progress);
-        });
     }
 }

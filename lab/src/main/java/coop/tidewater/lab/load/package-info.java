@@ -2,7 +2,8 @@
  * The load generator: it gives the clients of {@code lab.crowd} real time, threads and sockets. Start at {@link Driver}.
  *
  * <pre>
- * Time      RunClock, Loop, Prompter
+ * Time      RunClock, Loop, Prompter, Progress
+ * Threads   Lanes, Lane, ThreadWatch
  * Sockets   ClientConnections, SocketNodes, DeviceNodes, SocketLimit
  * </pre>
  */

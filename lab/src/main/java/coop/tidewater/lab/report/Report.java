@@ -3,6 +3,7 @@ package coop.tidewater.lab.report;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import coop.tidewater.lab.check.Violation;
 import coop.tidewater.lab.crowd.Performance;
+import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.crowd.Waits;
 import coop.tidewater.lab.workload.Workload;
 import java.util.List;
@@ -51,9 +52,10 @@ public record Report(
         List<Violation> violations,
         Map<String, String> notChecked) {
 
-    public record Percentiles(double p50, double p99, double max) {
+    public record Percentiles(double p50, double p99, double p999, double max) {
         static Percentiles of(Waits waits) {
-            return new Percentiles(waits.millisAt(50), waits.millisAt(99), waits.millisAt(100));
+            return new Percentiles(
+                    waits.millisAt(50), waits.millisAt(99), waits.millisAtPerMille(999), waits.millisAt(100));
         }
     }
 
@@ -64,26 +66,38 @@ public record Report(
             Percentiles readMs,
             Spread nodeDiskMb) {}
 
-    /** {@code seconds} is that of the slowest treasury, and infinite unless everyone was paid. */
-    public record Batch(double seconds, double medianTreasurySeconds, long payees, long paid) {
+    /**
+     * @param seconds of the slowest treasury, and infinite unless everyone was paid
+     * @param othersWaitMs of the mix's actions that fell due in those seconds
+     */
+    public record Batch(
+            double seconds, double medianTreasurySeconds, long payees, long paid, Percentiles othersWaitMs) {
         /** One for each of the workload's batches. */
-        public static List<Batch> of(Workload workload, List<Performance.Payout> all) {
+        public static List<Batch> of(Workload workload, List<Performance.Payout> all, Tally tally) {
             return IntStream.range(0, workload.batches().size())
-                    .mapToObj(batch -> of(all.stream()
-                            .filter(payout -> payout.batch() == batch)
-                            .toList()))
+                    .mapToObj(batch -> of(
+                            workload.batches().get(batch).atSeconds(),
+                            tally,
+                            all.stream()
+                                    .filter(payout -> payout.batch() == batch)
+                                    .toList()))
                     .toList();
         }
 
-        private static Batch of(List<Performance.Payout> payouts) {
+        private static Batch of(double atSeconds, Tally tally, List<Performance.Payout> payouts) {
             Spread seconds = Spread.of(payouts.stream()
                     .mapToDouble(
                             payout -> payout.paid() == payout.payees() ? payout.seconds() : Double.POSITIVE_INFINITY));
+            List<Waits> meanwhile = tally.bySecond().stream()
+                    .limit((long) Math.ceil(atSeconds + seconds.max()))
+                    .skip((long) atSeconds)
+                    .toList();
             return new Batch(
                     seconds.max(),
                     seconds.median(),
                     payouts.stream().mapToLong(Performance.Payout::payees).sum(),
-                    payouts.stream().mapToLong(Performance.Payout::paid).sum());
+                    payouts.stream().mapToLong(Performance.Payout::paid).sum(),
+                    Percentiles.of(Waits.sum(meanwhile)));
         }
     }
 

@@ -45,7 +45,13 @@ public final class ReportText {
         row("spared entry", "%s", text(report.sparedEntryWaitMs()));
         row("reads", "%,d, of which %,d given up; %s", report.reads(), report.readsGivenUp(), text(report.readMs()));
         for (Report.Batch batch : report.batches()) {
-            row("batch", "%,d of %,d paid in %.1f s", batch.paid(), batch.payees(), batch.seconds());
+            row(
+                    "batch",
+                    "%,d of %,d paid in %.1f s; others meanwhile: %s",
+                    batch.paid(),
+                    batch.payees(),
+                    batch.seconds(),
+                    text(batch.othersWaitMs()));
         }
         report.abusers().forEach(abuse -> row(abuse.attack(), "against nodes %s: %s", abuse.nodes(), abuse.achieved()));
         row("counts", "%s", report.counts());
@@ -149,7 +155,13 @@ public final class ReportText {
     }
 
     private static String text(Percentiles waits) {
-        return String.format(Locale.ROOT, "p50 %.1f, p99 %.1f, max %.1f ms", waits.p50(), waits.p99(), waits.max());
+        return String.format(
+                Locale.ROOT,
+                "p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms",
+                waits.p50(),
+                waits.p99(),
+                waits.p999(),
+                waits.max());
     }
 
     private static String text(Spread spread, String format) {

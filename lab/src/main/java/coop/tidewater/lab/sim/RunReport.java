@@ -39,7 +39,7 @@ record RunReport(World world, RunRecorder recorder, Tally tally) {
                 world.crowds().stream()
                         .mapToLong(SimulatedClients::connectionsOpened)
                         .sum());
-        json.set("batches", ReportJson.tree(Report.Batch.of(plan.workload(), world.payouts())));
+        json.set("batches", ReportJson.tree(Report.Batch.of(plan.workload(), world.payouts(), tally)));
         if (recorder.aroundPeak().size() == 2) {
             addPeak(
                     json,

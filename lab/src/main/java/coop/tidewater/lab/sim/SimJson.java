@@ -19,6 +19,7 @@ final class SimJson {
     static ObjectNode of(Waits waits) {
         return object().put("p50", waits.millisAt(50))
                 .put("p99", waits.millisAt(99))
+                .put("p999", waits.millisAtPerMille(999))
                 .put("max", waits.millisAt(100));
     }
 

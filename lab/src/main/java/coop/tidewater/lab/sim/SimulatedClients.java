@@ -76,7 +76,7 @@ final class SimulatedClients implements Timers, NodeApi {
                 variation);
         history = new ClientHistory(world.monitor().findings());
         clients = new Clients(stage, this, this, history);
-        arrivals = new DueRequests(stage, 0, drawn::add);
+        arrivals = new DueRequests(stage, 0, (cue, _) -> drawn.add(cue));
         awaitCue();
     }
 
